@@ -113,6 +113,8 @@ linters:
         source:
           list-mode: lax
           files: ["**/internal/{source,connector,content,scheduler,transport}/**", "!$test"]
+          allow: # The connector of a gateway speaks its protocol.
+            - github.com/fedsearch/fedsearch/internal/engine/site$
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal/engine
             - pkg: github.com/fedsearch/fedsearch/internal/service

@@ -11,11 +11,12 @@ import (
 )
 
 func newGatewayCommand() *cobra.Command {
-	var configPath, listen, publicURL string
+	var configPath, listen string
+	var publicURLs []string
 	command := &cobra.Command{
 		Use:   "gateway --config FILE",
 		Short: "Serve sources to the engine from their own site",
-		Long: "Run connectors and filters beside their sources, and serve the matches in the native protocol.\n\n" +
+		Long: "Run connectors and filters beside their sources, and serve the matches to the nodes.\n\n" +
 			"On SIGTERM or SIGINT the gateway finishes the requests in flight and exits.",
 		Example: "  fedsearch gateway --config gateway.yaml\n" +
 			"  fedsearch gateway --config gateway.yaml --print-sources https://gateway.example:8443",
@@ -33,7 +34,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			defer opened.Close()
 			if command.Flags().Changed("print-sources") {
-				return opened.WriteEngineSources(command.OutOrStdout(), publicURL)
+				return opened.WriteEngineSources(command.OutOrStdout(), publicURLs...)
 			}
 			return opened.Run(command.Context())
 		},
@@ -41,7 +42,8 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "the gateway's configuration `FILE`")
 	flags.StringVar(&listen, "listen", "", "listen on `HOST:PORT` instead of the configured address")
-	flags.StringVar(&publicURL, "print-sources", "", "print the engine's source entries for a gateway that it reaches at `URL`, and exit")
+	flags.StringArrayVar(&publicURLs, "print-sources", nil,
+		"print the engine's source entries for a gateway that it reaches at `URL`, and exit; repeat it for each replica")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	cobra.CheckErr(command.MarkFlagFilename("config", "yaml", "yml"))
 	return command

@@ -49,7 +49,7 @@ func (r *walkRun) addRowList(page *Page) error {
 // whole fixed pages.
 func (w *openedWalk) hidesWork(index int) bool {
 	capabilities := &w.sources[index].capabilities
-	return capabilities.ProgressMarkers || capabilities.HasLocators || capabilities.FixedPageSize
+	return capabilities.AppliesWholeFilter || capabilities.HasLocators || capabilities.FixedPageSize
 }
 
 // sealBookmark gives page the largest list that fits, or returns token.ErrTooLarge.

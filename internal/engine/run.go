@@ -122,7 +122,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 		definition.FormatPin = &w.formatPins[index]
 	}
 	if w.scopeLogs != nil {
-		definition.Connector = w.scopeLogs[index].WrapConnector(definition.Connector)
+		definition.ScopeLog = &w.scopeLogs[index]
 	}
 	order := w.token.Plan.Order
 	start := w.token.State.GetStart(index, definition.Class == iterator.ClassSeekable && definition.AllowsRanges())

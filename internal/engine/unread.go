@@ -41,9 +41,6 @@ func (w *openedWalk) hidesUnreadRows(index int) bool {
 		return false
 	}
 	definition := w.token.Plan.Define(index, bound.Connector)
-	if capabilities.ProgressMarkers && !definition.UsesContract {
-		return true
-	}
 	return dependsOnUnreadParts(capabilities, definition.Pushed)
 }
 

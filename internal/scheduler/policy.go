@@ -134,6 +134,13 @@ func (p *Policy) RecordFailure(code api.SourceCode) {
 	p.metrics.failures.WithLabelValues(string(code)).Inc()
 }
 
+// RecordRemoteRead counts a read that the source's gateway has scheduled, and whose first rows took duration.
+func (p *Policy) RecordRemoteRead(duration time.Duration) {
+	p.metrics.requests.Inc()
+	p.metrics.latency.Observe(duration.Seconds())
+	p.smallLatency.AddSample(duration)
+}
+
 func (p *Policy) selectEstimator(call Call) *latency.Estimator {
 	if call.expectsLargeReply() {
 		return &p.largeLatency

@@ -31,7 +31,7 @@ type Capabilities struct {
 
 	MaxPageSize int
 	// MaxLimit, if above MaxPageSize, is the greatest PageRequest.Limit: the connector streams many pages in one round trip.
-	// Unlike MaxPageSize, it has no effect on the length of a turn or on progress markers, and so none on the row order.
+	// Unlike MaxPageSize, it has no effect on the length of a turn, and so none on the row order.
 	MaxLimit int
 	// FixedPageSize is true if a reply may hold up to MaxPageSize rows whatever the limit.
 	FixedPageSize bool
@@ -94,12 +94,8 @@ type Capabilities struct {
 	// OpaqueRowCursors is true if the cursors of CursorKeyset come from the source, so that the connector cannot check them.
 	// Otherwise the connector itself rejects a key that does not advance.
 	OpaqueRowCursors bool
-	// ProgressMarkers is true if replies may hold rows marked Excluded.
-	ProgressMarkers bool
-	// MarkerPageSize is the MaxPageSize of the source behind a gateway, which decides the interval of those rows, or zero if unknown.
-	MarkerPageSize int
-	// AppliesWholeFilter is true for a gateway that applies any filter as the engine would, a predicate with a Superset too. The
-	// pushdown of Schema, and ConjunctionsOnly, then describe the source behind it, which alone applies the range bounds.
+	// AppliesWholeFilter is true for a gateway, which applies any filter as the engine would. The other fields then describe the
+	// source behind it, which the engine reads through package site. The cursors of FetchPage are the gateway's own.
 	AppliesWholeFilter bool
 	// PrefersRanges is true if a walk should seek by ranges where it can, although the cursors are keysets.
 	PrefersRanges bool

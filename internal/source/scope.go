@@ -32,30 +32,16 @@ func (l *ScopeLog) ListScopes() []string {
 	return slices.Clone(l.scopes)
 }
 
-// WrapConnector returns a connector that adds the scopes of its replies to l, or connector itself if it is no ScopeFetcher.
-func (l *ScopeLog) WrapConnector(connector Connector) Connector {
-	if _, isRemote := As[ScopeFetcher](connector); !isRemote {
-		return connector
+// AddScopes adds those of scopes that l lacks. l may be nil.
+func (l *ScopeLog) AddScopes(scopes []string) {
+	if l == nil || len(scopes) == 0 {
+		return
 	}
-	return &scopeRecorder{Connector: connector, log: l}
-}
-
-type scopeRecorder struct {
-	Connector
-	log *ScopeLog
-}
-
-func (r *scopeRecorder) Unwrap() Connector { return r.Connector }
-
-func (r *scopeRecorder) FetchPage(ctx context.Context, request PageRequest, yield func(*Row) error) (Cursor, error) {
-	request.ReplyScopes = new([]string)
-	next, err := r.Connector.FetchPage(ctx, request, yield)
-	r.log.mutex.Lock()
-	defer r.log.mutex.Unlock()
-	for _, scope := range *request.ReplyScopes {
-		if scope != "" && !slices.Contains(r.log.scopes, scope) {
-			r.log.scopes = append(r.log.scopes, scope)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, scope := range scopes {
+		if scope != "" && !slices.Contains(l.scopes, scope) {
+			l.scopes = append(l.scopes, scope)
 		}
 	}
-	return next, err
 }

@@ -33,6 +33,12 @@ type PredicateClassifier interface {
 	ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 }
 
+// ReadObserver is implemented by a wrapper that must also learn of the reads that bypass FetchPage, as those of a site do.
+type ReadObserver interface {
+	// ObserveRead receives the time to the first rows or to err, which is nil or an *Error.
+	ObserveRead(duration time.Duration, hasRows bool, err error)
+}
+
 // PushdownExplainer is implemented by a connector that omits some inexact predicates, depending on the state of its server.
 type PushdownExplainer interface {
 	// LoadPushdownTest returns a function that is false for those predicates.
@@ -98,35 +104,21 @@ type PageRequest struct {
 	// sets it.
 	KeepsSourceOrder bool
 	KeyRules         KeyRules
-	// UsesContract is true if the walk began with token format 6. A gateway then reads its source by Capabilities.NullKeys,
-	// and sends a progress marker for every row that has an UnreadReason.
+	// UsesContract is true if the walk began with token format 6.
 	UsesContract bool
 	// ReadsSequentially forbids a connector or a gateway to add ranges of its own.
 	ReadsSequentially bool
-	// HashesMarkerIDs makes a gateway send the hash of the id in every progress marker, as it does for an entry that does not
-	// describe its source.
-	HashesMarkerIDs bool
-	// MarkerPageSize, if positive, makes a gateway select the progress markers as if its source had this MaxPageSize.
-	MarkerPageSize int
-	// MaxCursorBytes, if positive, makes a gateway leave out as much of a position as its cursors need to stay within this size.
-	MaxCursorBytes int
-	// StreamFormat, unless it is zero, is the format that the reply must have. A gateway also selects its method by it, or else by
-	// MethodRule.
+	// StreamFormat, unless it is zero, is the format that the reply must have.
 	StreamFormat StreamFormat
-	MethodRule   MethodRule
 	// ReplyStreamFormat, if set, receives the format of the reply.
 	ReplyStreamFormat *StreamFormat
-	// ReplyScopes, if set, receives the scopes in which a gateway read the reply.
-	ReplyScopes *[]string
 	// MaxFileMemoryBytes, unless it is zero, replaces Environment.MaxFileMemoryBytes, as FileMemory describes.
 	MaxFileMemoryBytes int
 	// MaxFileBytes and MaxTextBytes make a gateway refuse the request if the FileLimit of its source is lower.
 	MaxFileBytes, MaxTextBytes int
 	// Memory, if set, is charged by a connector that buffers a reply. The charge ends when FetchPage returns.
 	Memory MemoryAccount
-	// IsRecovering, if set, receives true if the reply is empty because a gateway is seeking an expired cursor again.
-	IsRecovering *bool
-	// IsUnverified, if set, receives true if a gateway went on from Cursor without proof that no unread row precedes it.
+	// IsUnverified, if set, receives true if the connector went on from Cursor without proof that no unread row precedes it.
 	IsUnverified *bool
 }
 
@@ -154,7 +146,7 @@ type Row struct {
 	// each row of a page, without the prefix that it shares with the previous one of its source. It is empty unless
 	// Capabilities.HasLocators, and for a row that cannot be fetched this way.
 	Locator []byte
-	// Excluded marks a row that a gateway or the source's owner found not to match. It holds only the id and the members of
+	// Excluded marks a row that the source's owner found not to match. It holds only the id and the members of
 	// Ordering.ListPositionFields. One from an owner has no JSON and no Locator.
 	Excluded bool
 	// IsMatch marks a row that the source's owner found to pass PageRequest.Residual, so the caller need not test it.

@@ -38,20 +38,3 @@ func (r *PageRequest) ReportStreamFormat(actual StreamFormat) error {
 	}
 	return r.StreamFormat.CheckReply(actual)
 }
-
-// MethodRule says how a gateway selects the method of a request that has neither a cursor nor a StreamFormat. The gateway's protocol
-// holds these values.
-type MethodRule string
-
-// The rules.
-const (
-	// MethodRuleBest is that of a new stream.
-	MethodRuleBest MethodRule = "best"
-	// MethodRuleRelayed is MethodRuleBest for a gateway that reads another one, and so cannot send a format back.
-	MethodRuleRelayed MethodRule = "relayed"
-	// MethodRuleNoRanges selects the method that was the best before the source applied ranges.
-	MethodRuleNoRanges MethodRule = "no_ranges"
-	// MethodRuleFormat2 and MethodRuleFormat1 are the rules of the releases that wrote those token formats.
-	MethodRuleFormat2 MethodRule = "format2"
-	MethodRuleFormat1 MethodRule = "format1"
-)

@@ -95,7 +95,7 @@ func (p *prober) suggestMember(fieldName string, records []record.Record) string
 func (p *prober) checkPushdown(ctx context.Context, records []record.Record) {
 	for _, field := range p.settings.Fields {
 		// A gateway filters with the engine's own code, and its progress markers would count as rows.
-		if field.Pushdown == query.PushdownNone || p.capabilities.ProgressMarkers {
+		if field.Pushdown == query.PushdownNone || p.capabilities.AppliesWholeFilter {
 			continue
 		}
 		p.checkMailboxes(field.Name, records)

@@ -42,7 +42,7 @@ func areKeysOrdered(records []record.Record, field query.Field, ordering source.
 
 // suggestOrdering names the setting that would give a source without a key one.
 func (p *prober) suggestOrdering(ids []string, records []record.Record) {
-	if p.report.PositionClass != iterator.ClassUnordered.String() || p.capabilities.ProgressMarkers {
+	if p.report.PositionClass != iterator.ClassUnordered.String() || p.capabilities.AppliesWholeFilter {
 		return
 	}
 	for _, isDescending := range []bool{false, true} {

@@ -65,7 +65,7 @@ func (p *prober) checkRanges(ctx context.Context) {
 	for _, order := range orders {
 		for rank, method := range plan.ListMethods(p.connector, order) {
 			// A gateway's progress markers are no rows. `check --gateway` examines the source behind it.
-			if method.Class != iterator.ClassSeekable || p.capabilities.ProgressMarkers || slices.Contains(checked, method) || p.findings.CountFaults() > 0 {
+			if method.Class != iterator.ClassSeekable || p.capabilities.AppliesWholeFilter || slices.Contains(checked, method) || p.findings.CountFaults() > 0 {
 				continue
 			}
 			checked = append(checked, method)

@@ -3,35 +3,32 @@ package native
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
-	"fmt"
-	"math"
+	"errors"
+	"maps"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/zstd"
-
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// GatewayPageSize is the most rows that a gateway sends in one reply.
+// GatewayPageSize is the window of a source whose entry does not state its max_page_size.
 const GatewayPageSize = 1000
 
-// minCompressedRequestBytes is a few packets. A list of addresses, bound to every field that names people, takes 100 KB and more.
-const minCompressedRequestBytes = 4 << 10
-
-var getRequestEncoder = sync.OnceValue(func() *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(256<<10)) // The options are valid.
-	return encoder
-})
-
-// gatewayConnector reads a gateway: a native source that applies any filter, and sends a cursor for each row and progress markers.
+// gatewayConnector is one source of a gateway. The engine reads its rows through site.Reader.
 type gatewayConnector struct {
-	*connector
+	capabilities source.Capabilities
+	member       site.Member
+	client       *siteClient
+	closeClient  func()
+	hasCount     bool
 	// description is zero if the entry has none.
 	description GatewayDescription
 	// fetchedScope is nil until the gateway has described its source.
@@ -41,7 +38,8 @@ type gatewayConnector struct {
 
 // OpenGateway returns the connector of a source of type gateway.
 func OpenGateway(settings *config.Source, environment source.Environment) (source.Connector, error) {
-	o, err := decodeOptions(settings, max(environment.FleetSize, 1), options{CursorType: "keyset", Count: true, Compression: compressionAlways})
+	defaults := options{CursorType: "keyset", Count: true, Compression: compressionAlways}
+	o, err := decodeOptions(settings, max(environment.FleetSize, 1), defaults)
 	switch {
 	case err != nil:
 		return nil, err
@@ -50,33 +48,23 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	case settings.MaxCursorBytes == 0:
 		return nil, settings.Errorf("max_cursor_bytes", "a value is required; `fedsearch gateway --print-sources` prints the whole entry")
 	}
-	capabilities := o.buildCapabilities(settings)
-	capabilities.MaxPageSize = min(cmp.Or(settings.MaxPageSize, GatewayPageSize), GatewayPageSize)
-	capabilities.CursorFormat = "gateway"
-	capabilities.ProgressMarkers = true
-	capabilities.ReportsStreamFormat = true
-	capabilities.OpaqueRowCursors = !o.Keyed
-	capabilities.OrdersTiesByID = false
-	capabilities.NullKeys = source.NullKeysByConnector
-	capabilities.Schema = slices.Clone(capabilities.Schema)
-	gateway := &gatewayConnector{}
-	if o.Upstream == nil {
-		capabilities.HasContent = true // Only a request can tell.
-		for index := range capabilities.Schema {
-			capabilities.Schema[index].Pushdown = query.PushdownExact
-		}
-	} else {
-		gateway.description = *o.Upstream
-		if err := gateway.description.applyTo(&capabilities, settings); err != nil {
-			return nil, err
-		}
+	gateway := &gatewayConnector{hasCount: o.Count}
+	if gateway.capabilities, err = buildGatewayCapabilities(settings, o); err != nil {
+		return nil, err
 	}
-	gateway.connector, err = openConnector(settings, environment, o, capabilities)
+	siteURLs, sourceName, err := parseGatewayURLs(settings, o)
 	if err != nil {
 		return nil, err
 	}
-	if o.Upstream != nil { // An older gateway would ignore the members that it does not know, and has no such path.
-		gateway.searchURL = gateway.searchURL.JoinPath("v2")
+	if gateway.client, err = acquireSiteClient(settings, environment, o, siteURLs); err != nil {
+		return nil, err
+	}
+	gateway.closeClient = sync.OnceFunc(gateway.client.release)
+	gateway.member = site.Member{
+		Client: gateway.client, SourceName: sourceName, Overlay: buildOverlay(settings), Timeout: environment.Timeout,
+	}
+	if o.Upstream != nil {
+		gateway.description = *o.Upstream
 	}
 	if o.Upstream == nil || o.Upstream.HasRecords {
 		return recordGatewayConnector{gateway}, nil
@@ -84,81 +72,94 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	return gateway, nil
 }
 
+// buildGatewayCapabilities returns those of the source behind the gateway, as far as the entry describes them. An entry of an
+// earlier release gives a source whose cursors are the gateway's continuations.
+func buildGatewayCapabilities(settings *config.Source, o *options) (source.Capabilities, error) {
+	capabilities := o.buildCapabilities(settings)
+	capabilities.MaxPageSize = min(cmp.Or(settings.MaxPageSize, GatewayPageSize), GatewayPageSize)
+	capabilities.CursorFormat = "gateway"
+	capabilities.AppliesWholeFilter = true
+	capabilities.ReportsStreamFormat = true
+	capabilities.OpaqueRowCursors = !o.Keyed
+	capabilities.OrdersTiesByID = false
+	capabilities.NullKeys = source.NullKeysByConnector
+	capabilities.Schema = slices.Clone(capabilities.Schema)
+	if o.Upstream != nil {
+		err := o.Upstream.applyTo(&capabilities, settings)
+		return capabilities, err
+	}
+	capabilities.HasContent = true // Only a request can tell.
+	for index := range capabilities.Schema {
+		capabilities.Schema[index].Pushdown = query.PushdownExact
+	}
+	return capabilities, nil
+}
+
+// parseGatewayURLs returns the URL of each replica, and the name of the source, which ends url and each of replica_urls.
+func parseGatewayURLs(settings *config.Source, o *options) (siteURLs []*url.URL, sourceName string, _ error) {
+	for index, text := range append([]string{o.URL}, o.ReplicaURLs...) {
+		key := []string{"url", "replica_urls"}[min(index, 1)]
+		address, err := o.ParseURL(text)
+		if err != nil {
+			return nil, "", settings.Errorf(key, "%v", err)
+		}
+		name := path.Base(path.Clean("/" + address.Path))
+		if name == "/" || index > 0 && name != sourceName {
+			return nil, "", settings.Errorf(key, "the path must end with the name that the source has at the gateway")
+		}
+		sourceName = name
+		siteURLs = append(siteURLs, address.JoinPath(".."))
+	}
+	return siteURLs, sourceName, nil
+}
+
+func buildOverlay(settings *config.Source) *site.Overlay {
+	if len(settings.Constants)+len(settings.Aliases)+len(settings.Participants) == 0 {
+		return nil
+	}
+	listElements := func(valueByName map[string]string) (elements []site.NamedValue) {
+		for _, name := range slices.Sorted(maps.Keys(valueByName)) {
+			elements = append(elements, site.NamedValue{Name: name, Value: valueByName[name]})
+		}
+		return elements
+	}
+	return &site.Overlay{
+		Constants: listElements(settings.Constants), Aliases: listElements(settings.Aliases), Participants: settings.Participants,
+	}
+}
+
+func (c *gatewayConnector) Capabilities() source.Capabilities { return c.capabilities }
+
+func (c *gatewayConnector) GetMember() *site.Member { return &c.member }
+
+func (c *gatewayConnector) KeepWarm(ctx context.Context) { c.client.keepWarm(ctx) }
+
+func (c *gatewayConnector) Close() error {
+	c.closeClient()
+	return nil
+}
+
 func (c *gatewayConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	sent := &searchRequest{PageRequest: request}
-	sent.Limit = cmp.Or(len(request.Locators), request.Limit)
-	var bounds query.Filter
-	bounds, sent.Filter = request.Filter.SplitRangeBounds()
-	sent.gatewayMembers = c.encodeMembers(&request, bounds)
-	return c.search(ctx, sent, yield)
+	return c.member.FetchPage(ctx, request, yield)
 }
 
-// encodeMembers returns the members by which a request to a gateway extends the native protocol.
-func (c *gatewayConnector) encodeMembers(request *source.PageRequest, bounds query.Filter) []byte {
-	maxCursorBytes := min(cmp.Or(request.MaxCursorBytes, math.MaxInt), c.capabilities.MaxCursorBytes)
-	members := fmt.Appendf(nil, `,"progress_markers":true,"any_order":%t,"max_cursor_bytes":%d`, !request.KeepsSourceOrder, maxCursorBytes)
-	members = fmt.Appendf(members, `,"key_rules":%q`, request.KeyRules)
-	if request.ReplyStreamFormat != nil || request.StreamFormat != 0 {
-		members = fmt.Appendf(members, `,"stream_format":%d`, request.StreamFormat)
+func (c *gatewayConnector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
+	if !c.hasCount {
+		return api.HitCount{}, errors.ErrUnsupported
 	}
-	if request.StreamFormat == 0 {
-		members = fmt.Appendf(members, `,"method_rule":%q`, cmp.Or(request.MethodRule, source.MethodRuleBest))
+	header := identityHeader.Clone()
+	header.Set(GatewayHeartbeatHeader, "true")
+	response, err := c.postToEndpoint(ctx, "count", header, encodeCountRequest(filter))
+	if err != nil {
+		return api.HitCount{}, err
 	}
-	if request.ReplyScopes != nil && c.capabilities.AppliesWholeFilter {
-		members = append(members, `,"current_scope":true`...)
-	}
-	if request.ReadsSequentially {
-		members = append(members, `,"sequential":true`...)
-	}
-	if request.UsesContract {
-		members = append(members, `,"uses_contract":true`...)
-	}
-	if request.MarkerPageSize > 0 {
-		members = fmt.Appendf(members, `,"marker_page_size":%d`, request.MarkerPageSize)
-	}
-	if request.MaxFileMemoryBytes > 0 {
-		members = fmt.Appendf(members, `,"max_file_memory_bytes":%d`, request.MaxFileMemoryBytes)
-	}
-	if request.MaxFileBytes > 0 {
-		members = fmt.Appendf(members, `,"max_file_bytes":%d`, request.MaxFileBytes)
-	}
-	if request.MaxTextBytes > 0 {
-		members = fmt.Appendf(members, `,"max_text_bytes":%d`, request.MaxTextBytes)
-	}
-	if request.Filter.ReadsMarkup() || request.Residual.ReadsMarkup() {
-		members = append(members, `,"markup":true`...)
-	}
-	if bounds.Kind != query.KindTrue {
-		members = bounds.AppendJSON(append(members, `,"range":`...))
-	}
-	if request.Residual.Kind != query.KindTrue {
-		members = request.Residual.AppendJSON(append(members, `,"residual":`...))
-	} else if request.OmitsContent && len(request.RetainedFields) == 0 {
-		members = append(members, `,"omits_content":true`...)
-	}
-	if c.capabilities.AppliesWholeFilter && !request.HashesMarkerIDs {
-		members = append(members, `,"marker_ids":true`...)
-	}
-	if c.capabilities.HasLocators && !request.OmitsContent {
-		members = append(members, `,"row_locators":true`...)
-	}
-	var locators []string
-	for _, locator := range request.Locators {
-		locators = append(locators, base64.RawURLEncoding.EncodeToString([]byte(locator)))
-	}
-	return appendStringArray(members, `,"locators":[`, locators)
+	defer response.Body.Close()
+	return parseCountReply(response, true)
 }
 
-// postToEndpoint is post for the endpoint with this name.
+// postToEndpoint returns a response with status 200 from the source's endpoint with this name.
 func (c *gatewayConnector) postToEndpoint(ctx context.Context, name string, header http.Header, body []byte) (*http.Response, error) {
-	return c.post(ctx, c.countURL.JoinPath("..", name), header, body)
-}
-
-func compressGatewayRequest(header http.Header, body []byte) (http.Header, []byte) {
-	if len(body) < minCompressedRequestBytes {
-		return header, body
-	}
-	header = header.Clone()
-	header.Set("Content-Encoding", "zstd")
-	return header, getRequestEncoder().EncodeAll(body, nil)
+	header, body = compressGatewayRequest(header, body)
+	selected := c.client.selectReplica(nil)
+	return selected.post(ctx, selected.address.JoinPath(c.member.SourceName, name), header, body)
 }

@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	// GatewayProtocol is the version of the protocol that an entry with a GatewayDescription needs of its gateway.
-	GatewayProtocol     = 2
-	maxDescriptionBytes = 1 << 20
-	reprintAdvice       = "replace the entry with the one that `fedsearch gateway --print-sources` prints"
+	// GatewayProtocol is the version of a GatewayDescription. One of earlierProtocol has no Paging, and is read in the same way.
+	GatewayProtocol, earlierProtocol = 3, 2
+	maxDescriptionBytes              = 1 << 20
+	reprintAdvice                    = "replace the entry with the one that `fedsearch gateway --print-sources` prints"
 )
 
 // GatewayDescription is what the engine must know about the source behind a gateway, besides its fields, to treat it as if it
@@ -34,8 +34,10 @@ type GatewayDescription struct {
 	TraitsByField map[string]query.Traits `json:"traits,omitempty" yaml:"traits,omitempty,flow"`
 	// RangeByOrdering has an element for each ordering in which the source can seek.
 	RangeByOrdering map[string]GatewayRange `json:"ranges,omitempty" yaml:"ranges,omitempty,flow"`
-	// StreamsPages is true if the source has a source.Capabilities.MaxLimit, so that one long read is cheaper than parallel ones.
-	StreamsPages bool `json:"streams_pages,omitempty" yaml:"streams_pages,omitempty"`
+	Paging          *GatewayPaging          `json:"paging,omitempty" yaml:"paging,omitempty,flow"`
+	// StreamsPages and MarkerPageSize stand for Paging in earlierProtocol: the source has a MaxLimit, and this MaxPageSize.
+	MarkerPageSize int  `json:"marker_page_size,omitempty" yaml:"marker_page_size,omitempty"`
+	StreamsPages   bool `json:"streams_pages,omitempty" yaml:"streams_pages,omitempty"`
 
 	// The other fields are those of source.Capabilities.
 	OrderedBy        string `json:"ordered_by,omitempty" yaml:"ordered_by,omitempty"`
@@ -47,7 +49,6 @@ type GatewayDescription struct {
 	HasLocators      bool   `json:"locators,omitempty" yaml:"locators,omitempty"`
 	HasContent       bool   `json:"content,omitempty" yaml:"content,omitempty"`
 
-	MarkerPageSize     int `json:"marker_page_size,omitempty" yaml:"marker_page_size,omitempty"`
 	MaxFileMemoryBytes int `json:"max_file_memory_bytes,omitempty" yaml:"max_file_memory_bytes,omitempty"`
 
 	NullKeys     source.NullKeys `json:"null_keys,omitempty" yaml:"null_keys,omitempty"`
@@ -89,7 +90,7 @@ func NewGatewayDescribeReply(description GatewayDescription, schema query.Schema
 
 // applyTo completes the capabilities of a gateway, whose schema has the pushdown of its source.
 func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings *config.Source) (err error) {
-	if d.Protocol != GatewayProtocol {
+	if d.Protocol != GatewayProtocol && d.Protocol != earlierProtocol {
 		return settings.Errorf("upstream.protocol", "expected %d, got %d; %s", GatewayProtocol, d.Protocol, reprintAdvice)
 	}
 	if d.MarkerPageSize < 0 || d.MaxFileMemoryBytes < 0 {
@@ -107,7 +108,6 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	for index, field := range capabilities.Schema {
 		capabilities.Schema[index].Traits = d.TraitsByField[field.Name] | field.Traits&query.TraitMarkup // The gateway decides on markup.
 	}
-	capabilities.AppliesWholeFilter = true
 	capabilities.PrefersRanges = d.PrefersRanges
 	capabilities.ConjunctionsOnly = d.ConjunctionsOnly
 	capabilities.OrdersTiesByID = d.OrdersTiesByID
@@ -116,13 +116,18 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.NullKeys, capabilities.IsUnverified = d.getNullKeys(), d.IsUnverified
 	capabilities.HasLocators = d.HasLocators
 	capabilities.HasContent = d.HasContent
-	capabilities.MarkerPageSize = d.MarkerPageSize
 	capabilities.MaxFileMemoryBytes = d.MaxFileMemoryBytes
 	capabilities.FileLimit = d.FileLimit
 	capabilities.Notices = d.Notices
 	capabilities.ClosedFields = d.ClosedFields
 	if d.StreamsPages {
 		capabilities.MaxLimit = capabilities.MaxPageSize
+	}
+	if d.MarkerPageSize > 0 {
+		capabilities.MaxPageSize = min(d.MarkerPageSize, GatewayPageSize)
+	}
+	if d.Paging != nil {
+		return d.Paging.applyTo(capabilities, settings)
 	}
 	return nil
 }
@@ -145,7 +150,7 @@ func (c *gatewayConnector) ClassifyPredicate(predicate *query.Predicate) query.P
 func (c *gatewayConnector) DescribeScope() string { return c.description.Scope }
 
 func (c *gatewayConnector) FetchScope(ctx context.Context) (scope string, isCurrent bool) {
-	if !c.capabilities.AppliesWholeFilter {
+	if c.description.Protocol == 0 {
 		return "", false
 	}
 	var reply GatewayDescribeReply
@@ -158,7 +163,7 @@ func (c *gatewayConnector) FetchScope(ctx context.Context) (scope string, isCurr
 
 // Diagnose reports an entry that differs from the one that its gateway would print now.
 func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) []source.Finding {
-	if !c.capabilities.AppliesWholeFilter {
+	if c.description.Protocol == 0 {
 		return []source.Finding{{Message: "the entry has no key `upstream`, so searches of this source have no previous page or start time, " +
 			"and manifests do not state its scope; upgrade the gateway, and " + reprintAdvice}}
 	}
@@ -172,6 +177,9 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 	configured, _ := json.Marshal(NewGatewayDescribeReply(c.description, c.capabilities.Schema)) // It holds only plain data.
 	if slices.Equal(configured, current) {
 		return nil
+	}
+	if c.description.Protocol == earlierProtocol {
+		current = editDescription(current, (*GatewayDescription).convertToEarlierProtocol)
 	}
 	if c.description.NullKeys == "" && !c.description.IsUnverified {
 		current = removeContract(current)

@@ -27,7 +27,7 @@ func encodeRecordRequest(id string) []byte {
 }
 
 func (c recordGatewayConnector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
-	response, err := c.postToEndpoint(ctx, "record", c.selectHeader(1), encodeRecordRequest(id))
+	response, err := c.postToEndpoint(ctx, "record", compressionHeader, encodeRecordRequest(id))
 	if errors.Is(err, errUnknownEndpoint) { // The caller then searches for the id, which any gateway can serve.
 		return errors.ErrUnsupported
 	}

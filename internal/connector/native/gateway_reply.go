@@ -1,15 +1,14 @@
 package native
 
 import (
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
@@ -20,13 +19,7 @@ const (
 	GatewayCodeUnsupported    api.ErrorCode = "unsupported"
 )
 
-const (
-	maxProblemBytes    = 4 << 10
-	markersDetail      = `a gateway's reply must have one array "markers" of row indexes, between "cursors" and "rows"`
-	streamFormatDetail = `the "stream_format" of a gateway's reply must be an integer of 20 bits`
-	scopesDetail       = `the "scopes" of a gateway's reply must be an array of strings`
-	locatorsDetail     = `the "locators" of a gateway's reply must be an array with one base64url string for each row`
-)
+const maxProblemBytes = 4 << 10
 
 // errUnknownEndpoint is part of the failure of a request that the gateway's release does not know.
 var errUnknownEndpoint = errors.New("the gateway has no such endpoint")
@@ -39,12 +32,6 @@ type GatewayProblem struct { //nolint:errname // It extends api.Problem.
 	api.Problem
 	// IsAuthenticationFailure is true if the source rejected the gateway's credentials.
 	IsAuthenticationFailure bool `json:"authentication_failure,omitempty"`
-}
-
-// forwardedCodes lists the failures that a gateway reports on behalf of its source.
-var forwardedCodes = []api.SourceCode{
-	api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited, api.SourceOverlongPage, api.SourceCursorLoop,
-	api.SourceInvalidResponse, api.SourceCursorExpired, api.SourceChanged, api.SourceReconfigured,
 }
 
 // readGatewayFailure returns the error that a gateway's problem body stands for. The reply of a proxy in front of the gateway
@@ -62,7 +49,7 @@ func readGatewayFailure(response *http.Response, failure *source.Error) error {
 		failure.Detail += ": gateway: " + problem.Detail
 	}
 	if response.StatusCode == http.StatusNotFound {
-		failure.Detail += "; check url, and that the gateway is not older than its entry"
+		failure.Detail += "; check url, and that the gateway runs the same release as this node"
 		return errors.Join(failure, errUnknownEndpoint)
 	}
 	return failure
@@ -77,7 +64,7 @@ func decodeGatewayProblem(data []byte) *GatewayProblem {
 // getSourceError returns the error of the source that problem reports, or nil if it reports none.
 func (problem *GatewayProblem) getSourceError() error {
 	switch {
-	case len(problem.Sources) == 1 && slices.Contains(forwardedCodes, problem.Sources[0].Code):
+	case len(problem.Sources) == 1 && slices.Contains(site.ForwardedCodes, problem.Sources[0].Code):
 		return &source.Error{
 			Code: problem.Sources[0].Code, Detail: "gateway: " + problem.Sources[0].Detail,
 			RetryAfter: time.Duration(problem.RetryAfterSeconds) * time.Second, IsAuthenticationFailure: problem.IsAuthenticationFailure,
@@ -104,56 +91,4 @@ func convertLateProblem(literal []byte) error {
 		return reported
 	}
 	return newInvalidError("the gateway abandoned its reply")
-}
-
-func (p *replyParser) parseStreamFormat() error {
-	literal, err := p.stream.readOverhead()
-	if err != nil {
-		return err
-	}
-	format, err := strconv.ParseUint(string(literal), 10, source.StreamFormatWidth)
-	if err != nil {
-		return newInvalidError(streamFormatDetail)
-	}
-	p.streamFormat = source.StreamFormat(format)
-	return nil
-}
-
-func (p *replyParser) parseScopes() error {
-	literal, err := p.stream.readOverhead()
-	if err == nil && json.Unmarshal(literal, &p.scopes) != nil {
-		return newInvalidError(scopesDetail)
-	}
-	return err
-}
-
-func (p *replyParser) parseLocator() error {
-	literal, err := p.stream.readOverhead()
-	if err != nil {
-		return err
-	}
-	text, isString := appendStringValue(nil, literal)
-	locator, err := base64.RawURLEncoding.AppendDecode(nil, text)
-	if !isString || err != nil || len(p.locators) == p.maxRowCount {
-		return newInvalidError(locatorsDetail)
-	}
-	p.locators = append(p.locators, locator)
-	return nil
-}
-
-// parseRowIndexes reads an array of row indexes into isListed, which gets an element for each row cursor.
-func (p *replyParser) parseRowIndexes(isListed *[]bool, isParsed *bool) error {
-	*isListed = append((*isListed)[:0], make([]bool, len(p.rowCursorEnds))...)
-	return p.parseArray(isParsed, markersDetail, func() error {
-		literal, err := p.stream.readOverhead()
-		if err != nil {
-			return err
-		}
-		index, err := strconv.Atoi(string(literal))
-		if err != nil || index < 0 || index >= len(*isListed) {
-			return newInvalidError(markersDetail)
-		}
-		(*isListed)[index] = true
-		return nil
-	})
 }

@@ -14,8 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/transport/httppool"
-	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 const (
@@ -36,10 +34,9 @@ func newRequestHeader(acceptEncoding string) http.Header {
 }
 
 type connector struct {
+	*endpoint
 	options             *options
 	capabilities        source.Capabilities
-	client              *httppool.Client
-	authorizer          httpsource.Authorizer
 	searchURL, countURL *url.URL
 	// meanRowBytes is a moving average that predicts the size of a reply.
 	meanRowBytes atomic.Int64
@@ -53,6 +50,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	if o.Keyed {
 		return nil, settings.Errorf("keyed", "it applies only to type gateway; declare the order of a native source with ordered_by")
+	}
+	if len(o.ReplicaURLs) > 0 {
+		return nil, settings.Errorf("replica_urls", "it applies only to type gateway")
 	}
 	if o.Upstream != nil {
 		return nil, settings.Errorf("upstream", "it applies only to type gateway")
@@ -77,34 +77,12 @@ func openConnector(settings *config.Source, environment source.Environment, o *o
 	if baseURL.Path == "" {
 		baseURL.Path = "/"
 	}
-	tlsConfig, err := o.BuildTLSConfig(settings)
+	opened, err := openEndpoint(settings, environment, o, baseURL)
 	if err != nil {
-		return nil, settings.Errorf("", "%v", err)
-	}
-	authorizer, err := o.BuildAuthorizer(settings)
-	if err != nil {
-		return nil, settings.Errorf("", "%v", err)
-	}
-	dialer, err := o.Proxy.BuildHTTPDialer(baseURL)
-	if err != nil {
-		return nil, settings.Errorf("", "%v", err)
+		return nil, err
 	}
 	c := &connector{
-		options:      o,
-		capabilities: capabilities,
-		authorizer:   authorizer,
-		searchURL:    baseURL.JoinPath("search"),
-		countURL:     baseURL.JoinPath("count"),
-		client: httppool.New(httppool.Options{
-			URL:               baseURL,
-			TLSConfig:         tlsConfig,
-			Dialer:            dialer,
-			UnencryptedHTTP2:  o.HTTP2,
-			WarmConnections:   o.WarmConnections,
-			MaxConnections:    o.MaxConnections,
-			WaitsForCancelled: settings.Limits.MaxConcurrency > 0,
-			DialTimeout:       environment.Timeout,
-		}),
+		endpoint: opened, options: o, capabilities: capabilities, searchURL: baseURL.JoinPath("search"), countURL: baseURL.JoinPath("count"),
 	}
 	c.meanRowBytes.Store(initialRowBytes)
 	return c, nil
@@ -128,8 +106,6 @@ type searchRequest struct {
 	source.PageRequest
 	// fields and ids are sent unless nil.
 	fields, ids []string
-	// gatewayMembers holds further members, each after a comma.
-	gatewayMembers []byte
 }
 
 func (r *searchRequest) encode(limits replyLimits) []byte {
@@ -146,7 +122,6 @@ func (r *searchRequest) encode(limits replyLimits) []byte {
 	if limits.hasRowCursors {
 		body = append(body, `,"row_cursors":true`...)
 	}
-	body = append(body, r.gatewayMembers...)
 	body = appendStringArray(body, `,"fields":[`, r.fields)
 	body = appendStringArray(body, `,"ids":[`, r.ids)
 	return append(body, '}')
@@ -181,13 +156,9 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 		oversizedRowBytes: min(oversizedRowFactor*c.capabilities.MaxRowBytes, maxOversizedRowBytes),
 		memory:            request.Memory,
 		maxCursorBytes:    c.capabilities.MaxCursorBytes,
-		hasRowCursors:     c.capabilities.CursorType == source.CursorKeyset && request.ids == nil && len(request.Locators) == 0,
-		hasMarkers:        c.capabilities.ProgressMarkers && len(request.Locators) == 0,
-		hasLocators:       c.capabilities.HasLocators,
-		isFromGateway:     c.capabilities.ProgressMarkers,
+		hasRowCursors:     c.capabilities.CursorType == source.CursorKeyset && request.ids == nil,
 	}
-	header, body := c.encodeBody(c.selectHeader(limits.maxRowCount), func() []byte { return request.encode(limits) })
-	response, err := c.postEncoded(ctx, c.searchURL, header, body)
+	response, err := c.post(ctx, c.searchURL, c.selectHeader(limits.maxRowCount), request.encode(limits))
 	if err != nil {
 		return source.Cursor{}, err
 	}
@@ -196,18 +167,6 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 	reply, err := parseSearchReply(ctx, response, limits, yield)
 	if err == nil && reply.rowCount > 0 && request.fields == nil {
 		c.meanRowBytes.Store((7*c.meanRowBytes.Load() + int64(reply.rowBytes/reply.rowCount)) / 8)
-	}
-	if c.capabilities.ReportsStreamFormat && request.ReplyStreamFormat != nil {
-		*request.ReplyStreamFormat = reply.streamFormat
-	}
-	if request.ReplyScopes != nil {
-		*request.ReplyScopes = reply.scopes
-	}
-	if reply.isUnverified && request.IsUnverified != nil {
-		*request.IsUnverified = true
-	}
-	if reply.isRecovering && request.IsRecovering != nil {
-		*request.IsRecovering = true
 	}
 	return reply.nextCursor, err
 }
@@ -220,58 +179,18 @@ func (c *connector) selectHeader(maxRowCount int) http.Header {
 	return identityHeader
 }
 
-// authorizeHeader returns header with the source's credentials. It does not change header, which requests share.
-func (c *connector) authorizeHeader(ctx context.Context, header http.Header) (http.Header, error) {
-	if c.authorizer == nil {
-		return header, nil
-	}
-	header = header.Clone()
-	return header, c.authorizer.Authorize(ctx, header)
-}
-
-// post returns a response with status 200, or a *source.Error.
-func (c *connector) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
-	header, encoded := c.encodeBody(header, func() []byte { return body })
-	return c.postEncoded(ctx, address, header, encoded)
-}
-
-// postEncoded is post for the results of encodeBody.
-func (c *connector) postEncoded(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
-	header, err := c.authorizeHeader(ctx, header)
-	if err != nil {
-		return nil, err
-	}
-	response, err := c.client.Send(ctx, &httppool.Request{Method: http.MethodPost, URL: address, Header: header, Body: body})
-	if err != nil {
-		return nil, httpsource.ClassifyTransportError(err)
-	}
-	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
-		defer response.Body.Close()
-		if response.StatusCode == http.StatusUnauthorized {
-			httpsource.DiscardRejectedToken(c.authorizer, header)
-		}
-		if c.capabilities.ProgressMarkers {
-			return nil, readGatewayFailure(response, failure)
-		}
-		return nil, failure
-	}
-	return response, nil
+func encodeCountRequest(filter query.Filter) []byte {
+	return append(filter.AppendJSON([]byte(`{"filter":`)), '}')
 }
 
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
 	if !c.options.Count {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
-	body := append(filter.AppendJSON([]byte(`{"filter":`)), '}')
-	header, isGateway := identityHeader, c.capabilities.ProgressMarkers
-	if isGateway {
-		header = header.Clone()
-		header.Set(GatewayHeartbeatHeader, "true")
-	}
-	response, err := c.post(ctx, c.countURL, header, body)
+	response, err := c.post(ctx, c.countURL, identityHeader, encodeCountRequest(filter))
 	if err != nil {
 		return api.HitCount{}, err
 	}
 	defer response.Body.Close()
-	return parseCountReply(response, isGateway)
+	return parseCountReply(response, false)
 }

@@ -50,6 +50,8 @@ type options struct {
 	Compression   string `yaml:"compression"`
 	// Keyed declares, for a gateway, that it reads its source by key and so checks its own cursors.
 	Keyed bool `yaml:"keyed"`
+	// ReplicaURLs lists the URLs of the source at the other replicas of a gateway.
+	ReplicaURLs []string `yaml:"replica_urls"`
 	// Upstream describes the source behind a gateway.
 	Upstream *GatewayDescription `yaml:"upstream"`
 	// Count declares POST /count, which gives the web page its hit counts. It is off because the endpoint is

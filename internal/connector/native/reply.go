@@ -37,8 +37,7 @@ const (
 // replyLimits describes the replies that are legal for one request.
 type replyLimits struct {
 	maxRowCount, maxRowBytes, maxCursorBytes int
-	hasRowCursors, hasMarkers, hasLocators   bool
-	isFromGateway                            bool
+	hasRowCursors, isFromGateway             bool
 	// A row above maxRowBytes is yielded up to oversizedRowBytes, because the caller refuses it only if it matches.
 	oversizedRowBytes int
 	// memory, if set, is charged for the buffers that exceed the small window.
@@ -49,10 +48,6 @@ type replyLimits struct {
 type searchReply struct {
 	nextCursor         source.Cursor
 	rowCount, rowBytes int
-	isRecovering       bool
-	isUnverified       bool
-	streamFormat       source.StreamFormat
-	scopes             []string
 }
 
 // replyParser parses the reply of POST /search while it streams.
@@ -63,22 +58,16 @@ type replyParser struct {
 	// rowCursors holds the decoded row cursors end to end, and rowCursorEnds the end of each.
 	rowCursors    []byte
 	rowCursorEnds []int
-	// isMarker has an element for each row cursor once "markers" has been read.
-	isMarker []bool
-	// mayRepeat does so for "repeats", which is optional.
-	mayRepeat []bool
-	window    [smallWindowBytes]byte
+	window        [smallWindowBytes]byte
 }
 
 // replyState is the part of a parser that is reset for each reply.
 type replyState struct {
 	replyLimits
 	searchReply
-	stream                                            jsonStream
-	yield                                             func(*source.Row) error
-	hasRows, hasNextCursor, hasCursors, hasMarkerList bool
-	// locators has an element for each row once "locators" has been read.
-	locators [][]byte
+	stream                             jsonStream
+	yield                              func(*source.Row) error
+	hasRows, hasNextCursor, hasCursors bool
 }
 
 var parserPool = sync.Pool{New: func() any { return new(replyParser) }}
@@ -118,10 +107,6 @@ func (p *replyParser) release() {
 	p.row.Cursor = nil
 	p.rowCursors = p.rowCursors[:0]
 	p.rowCursorEnds = p.rowCursorEnds[:0]
-	p.row.Excluded = false
-	p.row.MayRepeat = false
-	p.isMarker = p.isMarker[:0]
-	p.mayRepeat = p.mayRepeat[:0]
 	parserPool.Put(p)
 }
 
@@ -162,28 +147,12 @@ func (p *replyParser) parseMember() error {
 		return p.parseArray(&p.hasRows, `the reply must have one array "rows"`, p.parseRow)
 	case string(name) == "cursors" && p.hasRowCursors:
 		return p.parseArray(&p.hasCursors, `the reply must have one array "cursors"`, p.parseRowCursor)
-	case string(name) == "markers" && p.hasMarkers:
-		return p.parseRowIndexes(&p.isMarker, &p.hasMarkerList)
-	case string(name) == "repeats" && p.hasMarkers:
-		return p.parseRowIndexes(&p.mayRepeat, new(bool))
-	case string(name) == "locators" && p.hasLocators:
-		return p.parseArray(new(bool), locatorsDetail, p.parseLocator)
-	case string(name) == "stream_format" && p.isFromGateway:
-		return p.parseStreamFormat()
-	case string(name) == "scopes" && p.isFromGateway:
-		return p.parseScopes()
 	case string(name) == "problem" && p.isFromGateway:
 		return p.parseLateProblem()
 	case string(name) == "next_cursor":
 		return p.parseNextCursor()
 	}
-	literal, err = p.stream.readOverhead()
-	if string(name) == "recovering" && p.hasMarkers {
-		p.isRecovering = string(literal) == "true"
-	}
-	if string(name) == "unverified" && p.hasMarkers {
-		p.isUnverified = string(literal) == "true"
-	}
+	_, err = p.stream.readOverhead()
 	return err
 }
 
@@ -215,17 +184,6 @@ func (p *replyParser) parseRow() error {
 			start = p.rowCursorEnds[p.rowCount-1]
 		}
 		p.row.Cursor = p.rowCursors[start:p.rowCursorEnds[p.rowCount]]
-	}
-	if p.hasMarkers {
-		if p.rowCount >= len(p.isMarker) {
-			return newInvalidError(markersDetail)
-		}
-		p.row.Excluded = p.isMarker[p.rowCount]
-		p.row.MayRepeat = p.rowCount < len(p.mayRepeat) && p.mayRepeat[p.rowCount]
-	}
-	p.row.Locator = nil
-	if p.rowCount < len(p.locators) {
-		p.row.Locator = p.locators[p.rowCount]
 	}
 	p.rowCount++
 	p.rowBytes += len(text)

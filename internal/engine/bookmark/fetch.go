@@ -71,6 +71,7 @@ func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 		return nil, err
 	}
 	pending := f.startReads(ctx, cancel, list, memory)
+	streams.FlushDemands()
 	matchesBySource, err := readStreams(streams, list)
 	if err != nil {
 		cancel(err)

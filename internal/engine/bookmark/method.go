@@ -28,7 +28,7 @@ func (s *sourceReads) selectMethod(definition *stream.Definition, batches []*ite
 	hasLocators := s.matchCount > 0 && !slices.ContainsFunc(matches, func(match streamMatch) bool { return !canStoreLocator(match.Locator) })
 	isSparse := neededRowCount > maxDenseRowsPerMatch*s.matchCount
 	if !hasLocators || scope == ScopeSparse {
-		isSparse = isSparse || definition.Capabilities.ProgressMarkers // A gateway does not send the rows that it scans.
+		isSparse = isSparse || definition.Capabilities.AppliesWholeFilter // A gateway does not send the rows that it scans.
 	}
 	switch {
 	case scope == ScopeNone || scope == ScopeSparse && !isSparse:

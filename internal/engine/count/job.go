@@ -10,6 +10,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -19,6 +20,8 @@ const (
 	// A report follows progress within reportInterval, and another report within maxSilence.
 	reportInterval = 250 * time.Millisecond
 	maxSilence     = 5 * time.Second
+	// siteLinger is how long a demand waits for those of the site's other sources.
+	siteLinger = 20 * time.Millisecond
 	// admissionBytes is all that a count needs to start.
 	admissionBytes = 1 << 20
 )
@@ -60,6 +63,8 @@ type job struct {
 	Options
 	lease *limiter.Lease
 	usage *limiter.Usage
+	// dispatcher sends the demands of the sources behind gateways.
+	dispatcher *site.Dispatcher
 
 	// mutex guards the remaining fields.
 	mutex    sync.Mutex
@@ -86,6 +91,7 @@ func Run(ctx context.Context, options Options, start Progress, report func(Progr
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
+	j.dispatcher = site.NewDispatcher(ctx, site.Options{CallerID: j.CallerID, AllowIncomplete: j.AllowIncomplete, Linger: siteLinger})
 	counters := j.openSources()
 	results := make(chan error, len(counters))
 	for _, counter := range counters {

@@ -50,13 +50,8 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 	}
 }
 
-// getReplyRowCount returns the number of new rows in a full reply. The window of a gateway is much shorter than that.
-func (c *sourceCounter) getReplyRowCount() int {
-	if c.Definition.Capabilities.ProgressMarkers {
-		return c.Definition.Capabilities.MaxPageSize
-	}
-	return c.Definition.Window
-}
+// getReplyRowCount returns the number of new rows in a full reply.
+func (c *sourceCounter) getReplyRowCount() int { return c.Definition.Window }
 
 func (c *sourceCounter) countRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
 	counter, canCount := source.As[source.Counter](c.Definition.Connector)

@@ -12,8 +12,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -78,7 +80,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 	defer cancel()
 	memory := &transport{counter: c}
 	defer memory.close()
-	reader, err := stream.NewReader(c.Definition, memory, c.state.GetStart())
+	reader, err := c.openReader(memory)
 	if err != nil {
 		return err
 	}
@@ -95,7 +97,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 			depth = 1
 			waitCount++
 			err = sleep.For(ctx, memoryBackoff/2+rand.N(memoryBackoff))
-		case err == nil:
+		case batch != nil:
 			depth *= 2
 			waitCount = 0
 			rowCount += int64(batch.RowCount)
@@ -114,6 +116,15 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *sourceCounter) openReader(memory *transport) (site.BatchSource, error) {
+	if site.FindMember(c.Definition.Connector) == nil {
+		return stream.NewReader(c.Definition, memory, c.state.GetStart())
+	}
+	return c.job.dispatcher.NewReader(site.ReaderOptions{
+		Definition: c.Definition, Start: c.state.GetStart(), Account: memory, Policy: c.Policy, Class: scheduler.ClassBackground,
+	}), nil
 }
 
 // checkProgress adds batch to stall, and returns an error if that exceeds the bound of a walk.

@@ -34,9 +34,7 @@ func (e requestError) Unwrap() error { return e.error }
 // execute sends a request as background work, which waits behind pages and scans.
 func execute[T any](ctx context.Context, counter *sourceCounter, request stream.Request, attempt func(context.Context) (T, error)) (T, error) {
 	j := counter.job
-	j.mutex.Lock()
-	j.progress.RequestCount++
-	j.mutex.Unlock()
+	j.countRequest()
 	call := scheduler.Call{
 		Caller: j.CallerID, Class: scheduler.ClassBackground, Sequence: request.Sequence, ExpectedBytes: request.RowCount * int(counter.RowSize.GetBytes()),
 	}
@@ -55,6 +53,15 @@ func (t *transport) Execute(ctx context.Context, request stream.Request, attempt
 	}
 	defer t.Release(requestBytes)
 	return execute(ctx, t.counter, request, attempt)
+}
+
+// CountRequest implements site.Account.
+func (t *transport) CountRequest() { t.counter.job.countRequest() }
+
+func (j *job) countRequest() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.progress.RequestCount++
 }
 
 var errStreamClosed = errors.New("the stream of the request is closed")

@@ -55,6 +55,9 @@ const (
 
 // Shorten returns c with at most detail.
 func (c Continuation) Shorten(detail Detail) Continuation {
+	if c.GetKind() == KindWrapped {
+		return c.shortenWrapped(detail)
+	}
 	switch kind := c.GetKind(); {
 	case detail == DetailFull || kind == KindGatewayCursor:
 	case kind == KindKeyset:

@@ -91,7 +91,9 @@ func (c *Contract) CanSelectNullKeys() bool {
 }
 
 // seeks reports whether the stream is read by ranges once its position has a key.
-func (c *Contract) seeks() bool { return (c.Class == ClassSeekable || c.Class == ClassKeyset) && c.AllowsRanges() }
+func (c *Contract) seeks() bool {
+	return (c.Class == ClassSeekable || c.Class == ClassKeyset) && c.AllowsRanges()
+}
 
 // hasLiteral reports whether a range can start or end at key.
 func (c *Contract) hasLiteral(key Key) (hasLiteral bool) {

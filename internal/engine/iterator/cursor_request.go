@@ -49,7 +49,9 @@ func (r *cursorReader) countOverlapRows(position proof) int64 {
 }
 
 // spansReplies reports whether the consumed rows that verify the position fill a reply.
-func (r *cursorReader) spansReplies() bool { return r.proof.countOverlapRows() >= max(r.getMaxLimit(), 2) }
+func (r *cursorReader) spansReplies() bool {
+	return r.proof.countOverlapRows() >= max(r.getMaxLimit(), 2)
+}
 
 // startRead plans the read that goes on from the hint.
 func (r *cursorReader) startRead() {

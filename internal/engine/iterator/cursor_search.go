@@ -93,7 +93,9 @@ func (r *cursorReader) startSearch() (*Batch, error) {
 }
 
 // canBisect reports whether single rows of the stream can be fetched and compared with the position.
-func (r *cursorReader) canBisect() bool { return r.contract.IsAddressable() && r.proof.canCompareRows() }
+func (r *cursorReader) canBisect() bool {
+	return r.contract.IsAddressable() && r.proof.canCompareRows()
+}
 
 // bisection moves a search from the start of its selection to shortly before the position. It takes a number of requests
 // that is logarithmic in the error of the expected index.

@@ -103,7 +103,9 @@ const (
 	maxHintedKeyedBytes  = 1 + 4 + maxAnchorBytes + digestBytes
 )
 
-func addToDigest(digest uint32, hash uint64) uint32 { return (digest + uint32(hash)) & (1<<digestWidth - 1) }
+func addToDigest(digest uint32, hash uint64) uint32 {
+	return (digest + uint32(hash)) & (1<<digestWidth - 1)
+}
 
 func addRowsToDigest(digest uint32, rows []ScannedRow) uint32 {
 	for index := range rows {

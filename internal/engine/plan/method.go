@@ -15,8 +15,6 @@ import (
 const (
 	// maxWindow bounds the rows that one turn scans.
 	maxWindow = 1000
-	// maxMarkerWindow does so for a source with progress markers, each of which stands for many scanned rows.
-	maxMarkerWindow = 16
 	// maxSeekOverhead is the space that the reply to a window leaves for the ties that a range returns again.
 	maxSeekOverhead = 8
 
@@ -76,7 +74,7 @@ func listMethods(connector source.Connector, order source.Order, allowsRanges bo
 		add(iterator.ClassSeekable, true, order, ordering)
 	case hasOldestRange && allowsRanges:
 		add(iterator.ClassSeekable, true, source.OrderOldest, oldest)
-	case hasOldestRange && !isKeyset && ordering.Field == "" && !capabilities.ProgressMarkers: // The time still proves the position.
+	case hasOldestRange && !isKeyset && ordering.Field == "": // The time still proves the position.
 		add(iterator.ClassOrdered, true, source.OrderOldest, oldest)
 	}
 	if isKeyset && capabilities.PrefersRanges {
@@ -125,7 +123,7 @@ func IsFormat2Method(connector source.Connector, method iterator.Method) bool {
 
 func classifyBound(connector source.Connector, capabilities *source.Capabilities, ordering source.Ordering, key iterator.Key, isEnd bool) query.Pushdown {
 	field, isKey := findKeyField(capabilities, ordering)
-	if !isKey || capabilities.ProgressMarkers && !capabilities.AppliesWholeFilter {
+	if !isKey {
 		return query.PushdownNone
 	}
 	if classifier, hasClassifier := source.As[source.PredicateClassifier](connector); hasClassifier && field.Pushdown != query.PushdownNone {
@@ -147,9 +145,14 @@ func describeRange(
 	return startPushdown, classifyRange(connector, capabilities, ordering, true) != query.PushdownNone
 }
 
-// selectGuard returns connector with the run-ahead guard, if it requests that and method follows its cursors.
+// NeedsGuard reports whether connector requests the run-ahead guard, and method follows its cursors.
+func NeedsGuard(connector source.Connector, method iterator.Method) bool {
+	return method.Class != iterator.ClassSeekable && connector.Capabilities().RequestsRunAhead
+}
+
+// selectGuard returns connector with the run-ahead guard, if it needs that.
 func selectGuard(connector source.Connector, method iterator.Method) source.Connector {
-	if method.Class != iterator.ClassSeekable && connector.Capabilities().RequestsRunAhead {
+	if NeedsGuard(connector, method) {
 		return runahead.Guard(connector)
 	}
 	return connector
@@ -159,8 +162,6 @@ func selectGuard(connector source.Connector, method iterator.Method) source.Conn
 func selectWindow(capabilities *source.Capabilities, method iterator.Method) int {
 	window := capabilities.MaxPageSize
 	switch {
-	case capabilities.ProgressMarkers:
-		return min(window, maxMarkerWindow)
 	case method.Class == iterator.ClassSeekable:
 		window -= min(1+window/16, maxSeekOverhead)
 	case capabilities.FixedPageSize:
@@ -194,9 +195,18 @@ func define(connector source.Connector, method iterator.Method) *stream.Definiti
 
 // DefineStream returns the stream of the rows of connector that match filter, outside any walk.
 func DefineStream(connector source.Connector, filter query.Filter, method iterator.Method) *stream.Definition {
-	definition := define(selectGuard(connector, method), method)
+	definition := DefineUnfilteredStream(connector, method, NeedsGuard(connector, method))
 	pushed, residual := SplitFilter(filter, definition.Capabilities.Schema, connector)
 	definition.SetFilters(pushed, residual, CompileOnce(residual))
+	return definition
+}
+
+// DefineUnfilteredStream is DefineStream for a caller that sets the filters, and that knows whether the cursors are guarded.
+func DefineUnfilteredStream(connector source.Connector, method iterator.Method, isGuarded bool) *stream.Definition {
+	if isGuarded {
+		connector = runahead.Guard(connector)
+	}
+	definition := define(connector, method)
 	definition.Window = selectWindow(&definition.Capabilities, method)
 	return definition
 }

@@ -124,14 +124,13 @@ func (p *Plan) buildSource(input Input) Source {
 	}
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
-	common.IsFiltered = filters.residual.Kind != query.KindTrue || capabilities.ProgressMarkers
+	common.IsFiltered = filters.residual.Kind != query.KindTrue
+	if capabilities.AppliesWholeFilter { // Only a batch tells whether the gateway filters. Its entry gives the likely division.
+		common.IsFiltered = filters.pushed.Kind != query.KindTrue
+		filters.pushed, filters.residual = splitByPushdown(filters.pushed, common.Schema, input.Connector)
+	}
 	if common.IsFiltered {
 		common.ExtraRowCost = max(capabilities.RowCost-1, 0)
-	}
-	if capabilities.ProgressMarkers && filters.pushed.Kind != query.KindTrue {
-		common.MarkerPageSize = min(capabilities.MarkerPageSize, MaxMarkerPageSize)
-	}
-	if filters.residual.Kind != query.KindTrue || common.MarkerPageSize > 0 {
 		common.MaxFileMemoryBytes = min(capabilities.MaxFileMemoryBytes, MaxFileMemoryBytes)
 		common.ContentLimits = selectContentLimits(capabilities.FileLimit, slices.Concat(filters.pushed.ListFields(), filters.residual.ListFields()))
 	}
@@ -218,6 +217,10 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 	definition.SetFilters(filters.pushed, filters.residual, filters.getMatcher)
 	definition.Capabilities.ReadsSequentially = definition.Capabilities.ReadsSequentially || p.ReadsSequentially
 	definition.Window = planned.Window
+	if definition.Capabilities.AppliesWholeFilter {
+		definition.PinnedSchema = planned.Schema
+		definition.MaxContinuationBytes = iterator.GetMaxBytes(planned.Method, iterator.DetailFull, planned.MaxCursorBytes, planned.MaxIDBytes)
+	}
 	definition.SourceCount = len(p.Sources)
 	definition.HasTightQuota = planned.HasTightQuota
 	definition.MaxConcurrency = planned.MaxConcurrency
@@ -303,6 +306,7 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 		return source.Errorf(api.SourceReconfigured, "its type, the settings that define its cursors, or those of a field that the search reads changed")
 	case planned.checkScope(capabilities) != nil:
 		return planned.checkScope(capabilities)
+	case capabilities.AppliesWholeFilter: // The gateway checks the method, whatever its entry says.
 	case capabilities.CursorType != method.CursorType && method.CursorType != source.CursorOpaque:
 		return source.Errorf(api.SourceReconfigured, "its cursor_type changed")
 	case method.CursorType == source.CursorPageNumber && planned.FixedPageSize && capabilities.MaxPageSize != planned.Window:
@@ -311,8 +315,6 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 		return source.Errorf(api.SourceReconfigured, "it is no longer sortable")
 	case method.Order == source.OrderSource && method.Ordering.Field != "" && method.Ordering.Field != source.IDField && method.Ordering != capabilities.OrderedBy:
 		return source.Errorf(api.SourceReconfigured, "its ordered_by is no longer %s", method.Ordering)
-	case planned.PushesWholeFilter && !capabilities.AppliesWholeFilter:
-		return source.Errorf(api.SourceReconfigured, "its entry no longer has the key upstream")
 	}
 	return nil
 }

@@ -22,15 +22,10 @@ type split struct {
 // fields, and a query of 100 names takes a quarter of a millisecond to divide and compile, so they share the result.
 func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjunctionsOnly bool) split {
 	_, hasClassifier := source.As[source.PredicateClassifier](connector)
-	isShared := !hasClassifier || connector.Capabilities().ProgressMarkers // A gateway classifies only range bounds.
+	isWhole := connector.Capabilities().AppliesWholeFilter
+	isShared := !hasClassifier || isWhole
+	created := split{schema: planned.Schema, conjunctionsOnly: conjunctionsOnly, isWhole: isWhole}
 	boundQuery := p.Query.ForSource(planned.Name)
-	// The gateway of an entry without marker_page_size may not know query.PatternSequence.
-	if boundQuery.GetGrammar() == query.Grammar4 && planned.PushesWholeFilter && planned.MarkerPageSize == 0 {
-		if earlier, err := query.Grammar3.Parse(boundQuery.GetText()); err == nil {
-			boundQuery, isShared = earlier, false
-		}
-	}
-	created := split{schema: planned.Schema, conjunctionsOnly: conjunctionsOnly, isWhole: planned.PushesWholeFilter}
 	created.sourceKey = boundQuery.GetSourceKey(planned.Name)
 	for _, known := range p.splits {
 		if isShared && known.sourceKey == created.sourceKey && known.conjunctionsOnly == conjunctionsOnly && known.isWhole == created.isWhole && slices.Equal(known.schema, created.schema) {
@@ -40,8 +35,6 @@ func (p *Plan) splitQuery(planned *Source, connector source.Connector, conjuncti
 	created.pushed = boundQuery.Bind(created.schema)
 	if !created.isWhole {
 		created.pushed, created.residual = splitByPushdown(created.pushed, created.schema, connector)
-	} else if terms, hasTerms := created.pushed.FindTermList(); hasTerms && connector.Capabilities().ProgressMarkers {
-		created.residual = terms // The protocol with progress markers does not carry the terms of a match.
 	}
 	created.getMatcher = CompileOnce(created.residual)
 	if isShared {
@@ -67,7 +60,6 @@ func SplitFilter(filter query.Filter, schema query.Schema, connector source.Conn
 }
 
 func splitByPushdown(filter query.Filter, schema query.Schema, connector source.Connector) (pushed, residual query.Filter) {
-	capabilities := connector.Capabilities()
 	classifier, hasClassifier := source.As[source.PredicateClassifier](connector)
 	return query.Split(filter, func(predicate *query.Predicate) query.Pushdown {
 		field, _ := schema.Find(predicate.Field)
@@ -75,5 +67,5 @@ func splitByPushdown(filter query.Filter, schema query.Schema, connector source.
 			return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
 		}
 		return field.Pushdown
-	}, capabilities.ConjunctionsOnly && !capabilities.AppliesWholeFilter)
+	}, connector.Capabilities().ConjunctionsOnly)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -19,6 +20,9 @@ import (
 
 // waitingSourceBytes is the memory of one source's plan, two states and demand in a page that is not admitted yet.
 const waitingSourceBytes = 1 << 10
+
+// exportLinger is how long the demand of an export waits for those of the site's other sources, unless the merge needs it.
+const exportLinger = 10 * time.Millisecond
 
 // Source is one source of a page.
 type Source struct {
@@ -48,6 +52,8 @@ type Prefetcher struct {
 	options Options
 	ctx     context.Context //nolint:containedctx // The Prefetcher lives for one request, and iterator.BatchReader has no context.
 	cancel  context.CancelFunc
+	// dispatcher sends the demands of the sources behind gateways.
+	dispatcher *site.Dispatcher
 	// firstDemands holds the demands until the page is admitted, so that a queued page holds little.
 	firstDemands []indexedDemand
 	// workers is indexed by source. demanded lists the workers in the order of their first demands.
@@ -79,7 +85,14 @@ type indexedDemand struct {
 // New returns a Prefetcher whose requests end with ctx or with Stop.
 func New(ctx context.Context, options Options) *Prefetcher {
 	ctx, cancel := context.WithCancel(ctx)
-	return &Prefetcher{options: options, ctx: ctx, cancel: cancel, workers: make([]*worker, options.SourceCount)}
+	siteOptions := site.Options{CallerID: options.CallerID, AllowIncomplete: options.AllowIncomplete}
+	if options.IsExport {
+		siteOptions.Linger = exportLinger
+	}
+	return &Prefetcher{
+		options: options, ctx: ctx, cancel: cancel, dispatcher: site.NewDispatcher(ctx, siteOptions),
+		workers: make([]*worker, options.SourceCount),
+	}
 }
 
 // AddDemand implements iterator.BatchReader. The first demands are held back until ReadBatch, and then admitted together.
@@ -101,7 +114,7 @@ func (p *Prefetcher) AddDemand(index int, demand iterator.Demand) {
 }
 
 // FlushDemands implements iterator.BatchReader.
-func (p *Prefetcher) FlushDemands() {}
+func (p *Prefetcher) FlushDemands() { p.dispatcher.Flush() }
 
 // ReadBatch implements iterator.BatchReader. It returns limiter.ErrOverloaded if the node has no memory for the page.
 func (p *Prefetcher) ReadBatch(index int) (*iterator.Batch, error) {
@@ -109,6 +122,7 @@ func (p *Prefetcher) ReadBatch(index int) (*iterator.Batch, error) {
 		if _, err := p.Admit(0); err != nil {
 			return nil, err
 		}
+		p.FlushDemands()
 	}
 	if p.workers[index] == nil {
 		return nil, nil //nolint:nilnil // iterator.BatchReader defines this result.

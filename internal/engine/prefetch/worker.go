@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
@@ -29,7 +30,9 @@ type worker struct {
 	footprint   Footprint
 	hasTimedOut bool
 	maxPageSize int
-	stream      *stream.Reader
+	stream      site.BatchSource
+	// remote is stream if the source is behind a gateway, and otherwise nil.
+	remote *site.Reader
 	// needed is closed when the merge first waits for this source. updated signals a change of the fields below.
 	needed, updated chan struct{}
 
@@ -74,7 +77,14 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 	created.policy = opened.Policy
 	created.footprint = opened.Footprint
 	created.hasTimedOut = opened.HasTimedOut
-	if created.failure == nil {
+	switch {
+	case created.failure != nil:
+	case site.FindMember(opened.Definition.Connector) != nil:
+		created.remote = prefetcher.dispatcher.NewReader(site.ReaderOptions{
+			Definition: opened.Definition, Start: opened.Start, Account: created, Policy: opened.Policy, HasTimedOut: opened.HasTimedOut,
+		})
+		created.stream = created.remote
+	default:
 		created.stream, created.failure = stream.NewReader(opened.Definition, created, opened.Start)
 	}
 	return created
@@ -125,7 +135,19 @@ func (w *worker) beginStep() (demand iterator.Demand, hasStep bool) {
 	w.stepBytes = held
 	w.creditBytes = held - requestOverheadBytes
 	w.class = w.selectClass(step)
+	if w.remote != nil {
+		w.remote.Prepare(demand, w.class)
+		w.flushIfNeeded()
+	}
 	return demand, true
+}
+
+// flushIfNeeded sends the demands of all sites if the merge waits for a reply that has not been asked for. A demand that
+// comes while the merge can go on is often never needed, and would cost its site a second request.
+func (w *worker) flushIfNeeded() {
+	if w.isNeeded() && (w.remote == nil || w.remote.IsPending()) {
+		w.prefetcher.dispatcher.Flush()
+	}
 }
 
 // hasReachedScanLimit reports whether the page ends with scan_limit before it needs another batch. An export continues after that.
@@ -152,14 +174,14 @@ func (w *worker) run(demand iterator.Demand) {
 		w.prefetcher.usage.Free(w.creditBytes + requestOverheadBytes)
 		w.stepBytes = 0
 		w.creditBytes = 0
-		if err == nil {
+		if batch != nil {
 			w.batches = append(w.batches, batch)
 			w.lastBatch = cost{rowCount: int64(batch.RowCount), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
 			w.finished = w.finished.add(w.lastBatch)
 			if batch.IsMatchlessRoundTrip() {
 				w.matchlessReplies++
 			}
-		} else if !errors.Is(err, errShed) {
+		} else if err != nil && !errors.Is(err, errShed) {
 			w.failure = err
 		}
 		hasStep = err == nil || w.isNeeded()
@@ -182,7 +204,7 @@ func (w *worker) readBatch(demand iterator.Demand) (batch *iterator.Batch, err e
 		ctx = profile.WithSource(ctx, names[w.index])
 	}
 	batch, err = w.stream.Next(ctx, demand)
-	if err == nil {
+	if batch != nil {
 		profile.FromContext(ctx).AddRows(batch.RowCount)
 		w.footprint.RowSize.addBatch(batch)
 	} else if failure, ok := errors.AsType[*source.Error](err); ok && !errors.As(err, new(executeError)) {
@@ -233,6 +255,7 @@ func (w *worker) waitForBatch() (*iterator.Batch, error) {
 	w.isWaitedFor = true
 	startTime := time.Now()
 	for w.start(); len(w.batches) == 0 && w.isRunning; w.start() {
+		w.flushIfNeeded()
 		prefetcher.mutex.Unlock()
 		<-w.updated // A running stream returns promptly once the context is done.
 		prefetcher.mutex.Lock()
@@ -303,6 +326,13 @@ func (w *worker) Execute(ctx context.Context, request stream.Request, attempt st
 	}
 	w.footprint.RowSize.raiseGuess(reply.MeanRowBytes)
 	return reply, nil
+}
+
+// CountRequest implements site.Account.
+func (w *worker) CountRequest() {
+	w.prefetcher.mutex.Lock()
+	defer w.prefetcher.mutex.Unlock()
+	w.prefetcher.requestCount++
 }
 
 // Reserve implements stream.Transport.

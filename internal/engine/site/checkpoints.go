@@ -7,22 +7,29 @@ import (
 // maxRescannedRows is the number of rows before a match that a resume may scan again, to save a checkpoint.
 const maxRescannedRows = 16
 
-// NewBatchFrame returns the frame of batch. It has a checkpoint after each match, before a match that follows many other
-// rows, and at the end.
-func NewBatchFrame(streamIndex int, batch *iterator.Batch) *Frame {
-	frame, previousCount := &Frame{StreamIndex: streamIndex, Batch: batch}, 0
+// NewBatchFrame returns the frame of batch, which belongs to the stream at streamIndex, and takes ownership of batch. The
+// frame has a checkpoint after each match, before a match that follows many other rows, and at the end.
+func (r *Request) NewBatchFrame(streamIndex int, batch *iterator.Batch) *Frame {
+	frame, previousCount := &Frame{StreamIndex: streamIndex}, 0
 	addCheckpoint := func(rowCount int) {
 		checkpoint, isFound := batch.Resumer.GetContinuation(rowCount)
 		if isFound && (checkpoint.RowCount > previousCount || len(frame.Checkpoints) == 0) {
 			frame.Checkpoints, previousCount = append(frame.Checkpoints, checkpoint), checkpoint.RowCount
 		}
 	}
-	for index := range batch.Matches {
-		rowCount := batch.Matches[index].Index
-		if rowCount-previousCount > maxRescannedRows {
-			addCheckpoint(rowCount)
+	frame.Batch = new(*batch)
+	frame.Batch.Rows = nil // Only the matches leave the site.
+	frame.Batch.Matches = make([]iterator.Match, len(batch.Matches))
+	for index, match := range batch.Matches {
+		match.Read, match.ReplyIndex = nil, 0
+		frame.Batch.Matches[index] = match
+		if !r.Streams[streamIndex].hasMatchCheckpoints() {
+			continue
 		}
-		addCheckpoint(rowCount + 1)
+		if match.Index-previousCount > maxRescannedRows {
+			addCheckpoint(match.Index)
+		}
+		addCheckpoint(match.Index + 1)
 	}
 	addCheckpoint(batch.RowCount)
 	return frame

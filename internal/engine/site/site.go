@@ -1,8 +1,8 @@
-// Package site defines the request by which a node reads all the sources of one gateway in one round trip.
+// Package site reads all the sources of one gateway in one round trip. It defines the protocol, and the node's side of it.
 //
-// The gateway runs an iterator.Iterator for each stream to the end of its demands, and streams the batches back. The node
-// does not verify them again. Grants, failures and the audit log name sources, so a request lists only those that its
-// caller may read. journal/decisions/iterator-interfaces.md gives the reasons.
+// The gateway runs a stream.Reader for each stream to the end of its demand, and sends the batches back as they are ready.
+// The node does not verify them again. Grants, failures and the audit log name sources, so a request lists only those that
+// its caller may read. journal/decisions/site-request.md gives the reasons.
 package site
 
 import (
@@ -11,79 +11,132 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// Path is the last element of the endpoint's URL. No source can have this name.
+	Path = "_site"
+	// HeartbeatInterval bounds the time between two frames of a reply.
+	HeartbeatInterval = 200 * time.Millisecond
 )
 
 // Client reaches the replicas of one site. It is safe for concurrent use.
 type Client interface {
-	// Execute calls yield for each frame of the reply, in order, and returns the first error of yield unchanged. Any other
-	// error is the failure of the streams that have had no Frame.End. Equal requests get equal frames for each stream, so
-	// a client may hedge, retry on another replica, and drop the frames that it has already yielded.
+	// Execute calls yield for each frame of the reply but the heartbeats, and returns the first error of yield unchanged.
+	// Any other error is the failure of the streams that have had no Frame.End. If that is Transient, the reply was cut,
+	// and a request for the remainder may succeed.
 	Execute(ctx context.Context, request *Request, yield func(*Frame) error) error
+}
+
+// Member is a source of a site.
+type Member struct {
+	// Client is equal for the sources that share a request.
+	Client Client
+	// SourceName is the name in the gateway's configuration.
+	SourceName string
+	// Overlay is nil if the node's entry adds no field.
+	Overlay *Overlay
+	// Timeout is the node's source_timeout.
+	Timeout time.Duration
+}
+
+// Connector is implemented by the connector of a source behind a gateway.
+type Connector interface {
+	// GetMember is constant for the life of the connector.
+	GetMember() *Member
 }
 
 // Request holds the demands of one flush.
 type Request struct {
-	// CallerID and IsBulk place the reads in the queues of the sources.
-	CallerID string
-	IsBulk   bool
-	// Filters holds each distinct filter once, as query.Filter.AppendJSON writes it.
-	Filters []string
-	// OmitsContent reduces each match to its time, for a count.
-	OmitsContent bool
-	// NeedsScopes asks for StreamEnd.Scope, for an export.
+	// CallerHash stands for the user in the queues of the sources.
+	CallerHash      uint64
+	AllowIncomplete bool
+	// Timeout, if positive, bounds the silence of a source, as the gateway's own source_timeout does.
+	Timeout time.Duration
+	// NeedsScopes asks for Frame.Scopes, for an export.
 	NeedsScopes bool
-	// MergedMatchCount, if positive, lets the gateway merge the streams by key, and then by their order in Streams. It
-	// sends the first matches up to this count, and ends the other streams early with their lower bounds.
-	MergedMatchCount int
-	Streams          []Stream
+	// AcceptsCompression lets the gateway compress frames.
+	AcceptsCompression bool
+	// Filters holds each distinct filter once.
+	Filters []Filter
+	Streams []Stream
 }
+
+// Filter is the query as the node has bound it for a source.
+type Filter struct {
+	// JSON is the result of query.Filter.AppendJSON.
+	JSON string
+	// ReadsMarkup is false for a walk that began before text fields were read as markup.
+	ReadsMarkup bool
+	// HasGrammar1 is true if query.Grammar1 has bound it.
+	HasGrammar1 bool
+	// PinnedSchema bounds the pushdown of its fields, so that a cursor keeps its meaning when a source gains more.
+	PinnedSchema query.Schema
+}
+
+// Overlay holds the fields that the node's entry adds to those of the gateway's.
+type Overlay struct {
+	Constants, Aliases []NamedValue
+	Participants       []string
+}
+
+// NamedValue is one element of a mapping.
+type NamedValue struct{ Name, Value string }
 
 // Stream is one source's part of a Request.
 type Stream struct {
-	// SourceName is the name in the gateway's configuration.
 	SourceName  string
 	FilterIndex int
-	Order       source.Order
-	Start       iterator.Start
-	// Demands are served in order. Their counts start at Start.
-	Demands []iterator.Demand
-	// Locators, if not empty, replaces Start and Demands, as in source.PageRequest.
+	// Overlays apply in this order. There are several if gateways are nested.
+	Overlays []Overlay
+	// Method and Window are those of the node's plan. The gateway reads the source by another method if the node's
+	// entry does not describe it.
+	Method iterator.Method
+	Window int
+	Start  iterator.Start
+	// Demand counts from Start. The gateway may end the stream earlier, by counts, and the node then asks for the remainder.
+	Demand iterator.Demand
+	// Locators, if not empty, replaces Start and Demand, as in source.PageRequest.
 	Locators []string
-	// MaxReplyCount ends the stream after that many replies of the source, so that no clock has to.
-	MaxReplyCount int
+	// OmitsContent is that of stream.Definition.
+	OmitsContent      bool
+	ReadsSequentially bool
+	Class             scheduler.Class
+	HasTimedOut       bool
+	// MaxRetainedBytes ends the stream after that many bytes of matches.
+	MaxRetainedBytes int
 	// MaxContinuationBytes is the space that the token has for the Position and the Hint of a continuation together.
 	MaxContinuationBytes int
-	Pins                 Pins
+	// StreamFormat is zero until a reply has stated it. A gateway whose source no longer has that format, or no longer
+	// allows Rules, reports source_reconfigured.
+	StreamFormat source.StreamFormat
+	stream.Rules
 }
 
-// Pins holds what the first page has fixed. A gateway whose source no longer agrees reports source_reconfigured.
-type Pins struct {
-	// StreamFormat is zero until a reply has stated it.
-	StreamFormat source.StreamFormat
-	KeyRules     source.KeyRules
-	// The limits are those of source.PageRequest.
-	MaxFileMemoryBytes, MaxFileBytes, MaxTextBytes int
-}
+// hasMatchCheckpoints reports whether the batches of s have a checkpoint after each match. A count consumes whole batches.
+func (s *Stream) hasMatchCheckpoints() bool { return !s.OmitsContent && len(s.Locators) == 0 }
 
 // Frame is one element of a reply. The frames of different streams may come in any order. One with neither Batch nor End
-// is a heartbeat, which shows that the stream's source is making progress.
+// is a heartbeat.
 type Frame struct {
 	StreamIndex int
 	// Batch has no Resumer on the wire. Checkpoints stands for it.
 	Batch       *iterator.Batch
 	Checkpoints iterator.Checkpoints
+	// StreamFormat and Scopes are those in which Batch was read.
+	StreamFormat source.StreamFormat
+	Scopes       []string
 	// End makes this the last frame of its stream. A reply that lacks it was cut off.
 	End *StreamEnd
 }
 
 // StreamEnd follows the batches of a stream.
 type StreamEnd struct {
-	StreamFormat source.StreamFormat
-	Scope        string
-	// RequestCount counts the requests that the source received.
-	RequestCount int
-	// Failure, if set, is why the demands were not served. The earlier batches stay valid.
+	// Failure, if set, is why the demand was not served. The earlier batches stay valid.
 	Failure *Failure
 }
 
@@ -93,4 +146,11 @@ type Failure struct {
 	Detail                  string
 	RetryAfter              time.Duration
 	IsAuthenticationFailure bool
+}
+
+// ToError returns f as the node reports it.
+func (f *Failure) ToError() *source.Error {
+	return &source.Error{
+		Code: f.Code, Detail: "gateway: " + f.Detail, RetryAfter: f.RetryAfter, IsAuthenticationFailure: f.IsAuthenticationFailure,
+	}
 }

@@ -66,13 +66,18 @@ func (c *collector) Reserve(byteCount int) error {
 	return err
 }
 
+// GetMaxRetainedBytes returns the bytes of matches that one reply may keep, give or take a row.
+func (d *Definition) GetMaxRetainedBytes() int {
+	return min(maxRetainedBytes, maxWalkRetainedBytes/max(d.SourceCount, 1))
+}
+
 // collectReply runs one attempt of read. A Reply keeps its byteCount reserved until its batch is released.
 func (d *Definition) collectReply(ctx context.Context, transport Transport, read *iterator.Read) (_ *Reply, err error) {
 	defer RecoverPanic(&err)
 	c := &collector{
 		definition: d, read: read, matcher: d.GetMatcher(),
 		reply:            Reply{Reply: iterator.Reply{Limit: read.Limit}, transport: transport},
-		maxRetainedBytes: transport.LimitRetainedBytes(min(maxRetainedBytes, maxWalkRetainedBytes/max(d.SourceCount, 1))),
+		maxRetainedBytes: transport.LimitRetainedBytes(d.GetMaxRetainedBytes()),
 	}
 	if err = c.fetchRows(ctx); err == nil {
 		err = c.reserve()

@@ -33,6 +33,13 @@ type Definition struct {
 	Rules
 	// FormatPin, if set, restricts the replies to one source.StreamFormat.
 	FormatPin *FormatPin
+
+	// The remaining fields concern only a source behind a gateway. PinnedSchema holds the fields of the query as the walk has
+	// pinned them, and MaxContinuationBytes is the space that its token reserves.
+	PinnedSchema         query.Schema
+	MaxContinuationBytes int
+	// ScopeLog, if set, receives the scopes of the replies.
+	ScopeLog *source.ScopeLog
 }
 
 // Rules holds the members of source.PageRequest that the first page of a walk has fixed.

@@ -145,4 +145,3 @@ func (c *continuationCodec) readBytes(buffer []byte, length int) []byte {
 	}
 	return buffer
 }
-

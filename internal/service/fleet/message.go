@@ -95,10 +95,8 @@ type result struct {
 	Status       status
 	Failure      *source.Error
 	Next         source.Cursor
-	IsRecovering bool
 	IsUnverified bool
 	StreamFormat source.StreamFormat
-	Scopes       []string
 	Hits         api.HitCount
 	Health       api.SourceHealth
 	Profile      profile.Totals

@@ -163,21 +163,14 @@ func (r *rowReply) runAttempt(ctx context.Context) (*attempt, error) {
 
 func (a *attempt) fetchRows(ctx context.Context) (err error) {
 	defer a.memory.releaseAll()
-	var isRecovering, isUnverified bool
+	var isUnverified bool
 	asked := *a.reply.operation
 	asked.Page.Memory = &a.memory
-	asked.Page.IsRecovering = &isRecovering
 	asked.Page.IsUnverified = &isUnverified
 	asked.Page.ReplyStreamFormat = new(source.StreamFormat)
-	var scopes []string
-	if asked.Page.ReplyScopes != nil {
-		asked.Page.ReplyScopes = &scopes
-	}
 	err = a.reply.source.fetchRows(ctx, &asked, &a.result, a.addRow)
-	a.result.IsRecovering = a.result.IsRecovering || isRecovering
 	a.result.IsUnverified = a.result.IsUnverified || isUnverified
 	a.result.StreamFormat |= *asked.Page.ReplyStreamFormat // Either a further hop or the connector has set it.
-	a.result.Scopes = append(a.result.Scopes, scopes...)
 	if byteCount := a.memory.reservedBytes.Load(); err == nil || byteCount > a.reply.footprint.bytes.Load() {
 		a.reply.footprint.add(byteCount)
 	}

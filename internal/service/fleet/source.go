@@ -99,14 +99,8 @@ func (s *Source) FetchPage(ctx context.Context, request source.PageRequest, yiel
 	if outcome.StreamFormat != 0 && request.ReplyStreamFormat != nil {
 		*request.ReplyStreamFormat = outcome.StreamFormat
 	}
-	if len(outcome.Scopes) > 0 && request.ReplyScopes != nil {
-		*request.ReplyScopes = outcome.Scopes
-	}
 	if outcome.IsUnverified && request.IsUnverified != nil {
 		*request.IsUnverified = true
-	}
-	if outcome.IsRecovering && request.IsRecovering != nil {
-		*request.IsRecovering = true
 	}
 	return outcome.Next, err
 }

@@ -12,9 +12,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
@@ -25,28 +25,33 @@ type engineEntry struct {
 	Name           string                       `yaml:"name"`
 	Type           string                       `yaml:"type"`
 	URL            string                       `yaml:"url"`
+	ReplicaURLs    []string                     `yaml:"replica_urls,omitempty"`
 	Credentials    map[string]map[string]string `yaml:"credentials,omitempty,flow"`
 	TLS            map[string]string            `yaml:"tls,omitempty,flow"`
 	MaxCursorBytes int                          `yaml:"max_cursor_bytes"`
 	MaxRowBytes    int                          `yaml:"max_row_bytes"`
 	Sortable       bool                         `yaml:"sortable"`
-	Keyed          bool                         `yaml:"keyed,omitempty"`
 	Fields         map[string]*yaml.Node        `yaml:"fields"`
 	Upstream       native.GatewayDescription    `yaml:"upstream"`
 
 	MaxEmptyReplies int `yaml:"max_empty_replies,omitempty"`
 }
 
-// WriteEngineSources writes the `sources` by which an engine uses the gateway at baseURL. It writes no secret.
-func (g *Gateway) WriteEngineSources(output io.Writer, baseURL string) error {
-	address, err := new(httpsource.Options).ParseURL(baseURL)
-	if err != nil {
-		return fmt.Errorf("the gateway's URL: %w", err)
+// WriteEngineSources writes the `sources` by which an engine uses the gateway whose replicas are at baseURLs. It writes
+// no secret.
+func (g *Gateway) WriteEngineSources(output io.Writer, baseURLs ...string) error {
+	var addresses []*url.URL
+	for _, text := range baseURLs {
+		address, err := new(httpsource.Options).ParseURL(text)
+		if err != nil {
+			return fmt.Errorf("the gateway's URL: %w", err)
+		}
+		addresses = append(addresses, address)
 	}
 	var entries []engineEntry
 	for index := range g.settings.Sources {
 		settings := &g.settings.Sources[index]
-		entry := g.buildEngineEntry(g.upstreamByName[settings.Name], address)
+		entry := g.buildEngineEntry(g.upstreamByName[settings.Name], addresses)
 		entry.MaxEmptyReplies = settings.MaxEmptyReplies
 		entries = append(entries, entry)
 	}
@@ -58,12 +63,15 @@ func (g *Gateway) WriteEngineSources(output io.Writer, baseURL string) error {
 	return encoder.Close()
 }
 
-func (g *Gateway) buildEngineEntry(target *upstream, address *url.URL) engineEntry {
+func (g *Gateway) buildEngineEntry(target *upstream, addresses []*url.URL) engineEntry {
 	described := target.describe()
 	entry := engineEntry{
-		Name: target.name, Type: "gateway", URL: address.JoinPath(target.name).String(), Fields: map[string]*yaml.Node{},
-		MaxCursorBytes: computeMaxCursorBytes(target.connector), MaxRowBytes: target.capabilities.MaxRowBytes,
-		Sortable: target.capabilities.Sortable, Keyed: isKeyed(target.connector), Upstream: described.Upstream,
+		Name: target.name, Type: "gateway", URL: addresses[0].JoinPath(target.name).String(), Fields: map[string]*yaml.Node{},
+		MaxCursorBytes: max(described.Upstream.Paging.MaxCursorBytes, 1), MaxRowBytes: target.capabilities.MaxRowBytes,
+		Sortable: target.capabilities.Sortable, Upstream: described.Upstream,
+	}
+	for _, address := range addresses[1:] {
+		entry.ReplicaURLs = append(entry.ReplicaURLs, address.JoinPath(target.name).String())
 	}
 	entry.Upstream.Scope = config.EscapeReferences(entry.Upstream.Scope)
 	if len(g.access.tokenDigests) > 0 {
@@ -88,17 +96,11 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		Protocol: native.GatewayProtocol, TraitsByField: map[string]query.Traits{}, RangeByOrdering: u.listRanges(),
 		ConjunctionsOnly: capabilities.ConjunctionsOnly, OrdersTiesByID: capabilities.OrdersTiesByID,
 		ReversesTies: capabilities.ReversesTies, HasLocators: capabilities.HasLocators, Notices: capabilities.Notices,
-		StreamsPages: capabilities.MaxLimit > 0, MaySortNullsLast: capabilities.MaySortNullsLast, HasContent: capabilities.HasContent,
-		MarkerPageSize: capabilities.MaxPageSize, MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes, FileLimit: capabilities.FileLimit,
+		MaySortNullsLast: capabilities.MaySortNullsLast, HasContent: capabilities.HasContent,
+		MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes, FileLimit: capabilities.FileLimit,
 	}
 	description.ClosedFields = capabilities.ClosedFields
 	description.NullKeys, description.IsUnverified = capabilities.NullKeys, capabilities.IsUnverified
-	if capabilities.ReadsSequentially { // The gateway can still reach a time by a scan.
-		description.NullKeys = source.NullKeysUndeclared
-	}
-	if capabilities.ProgressMarkers { // The source is another gateway.
-		description.MarkerPageSize = capabilities.MarkerPageSize
-	}
 	_, description.HasRecords = source.GetRecordReader(u.connector)
 	if describer, canDescribe := source.As[source.ScopeDescriber](u.connector); canDescribe {
 		description.Scope = describer.DescribeScope()
@@ -108,10 +110,14 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 			description.TraitsByField[field.Name] = field.Traits
 		}
 	}
-	method := plan.ListStoredMethods(u.connector, source.OrderSource)[0]
-	description.PrefersRanges = method.Class == position.Seekable
-	if description.PrefersRanges && method.Order == source.OrderSource {
-		description.OrderedBy = method.Ordering.String()
+	description.PrefersRanges = capabilities.PrefersRanges
+	if capabilities.OrderedBy.Field != "" {
+		description.OrderedBy = capabilities.OrderedBy.String()
+	}
+	description.Paging = native.NewGatewayPaging(capabilities)
+	if capabilities.RequestsRunAhead {
+		guarded := runahead.Guard(u.connector).Capabilities()
+		description.Paging.MaxCursorBytes, description.Paging.MaxTimeCursorBytes = guarded.MaxCursorBytes, guarded.MaxTimeCursorBytes
 	}
 	return native.NewGatewayDescribeReply(description, capabilities.Schema)
 }
@@ -125,9 +131,6 @@ func (u *upstream) listRanges() map[string]native.GatewayRange {
 	rangeByOrdering := map[string]native.GatewayRange{}
 	for _, ordering := range orderings {
 		if startPushdown, hasEnd := plan.DescribeRange(u.connector, ordering); startPushdown != query.PushdownNone {
-			if u.capabilities.ReadsSequentially { // The scan to a range keeps the rows without a key.
-				startPushdown, hasEnd = query.PushdownInexact, false
-			}
 			rangeByOrdering[ordering.String()] = native.GatewayRange{StartPushdown: startPushdown.String(), HasEnd: hasEnd}
 		}
 	}
@@ -143,13 +146,4 @@ func describeSource(ctx context.Context, x *exchange) (func(http.ResponseWriter)
 		}
 	}
 	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(reply) }, nil
-}
-
-// listReplyScopes returns the scopes in which x has read its source. It is empty if a gateway behind this one states none.
-func (x *exchange) listReplyScopes() []string {
-	_, isRemote := source.As[source.ScopeFetcher](x.upstream.connector)
-	if describer, canDescribe := source.As[source.ScopeDescriber](x.upstream.connector); canDescribe && !isRemote {
-		return []string{describer.DescribeScope()}
-	}
-	return x.scopeLog.ListScopes()
 }

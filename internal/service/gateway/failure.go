@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -41,10 +42,7 @@ func (g *Gateway) convertError(sourceName string, err error) (_ *native.GatewayP
 			return &native.GatewayProblem{Problem: problem}, string(problem.Code)
 		}
 	}
-	failure := g.classifyError(err)
-	g.failureLog.Do(func() {
-		g.logger.Warn("request failed", "source", sourceName, "code", failure.Code, "detail", failure.Detail)
-	})
+	failure := g.reportFailure(sourceName, err)
 	problem := api.NewProblem(api.CodeSourceFailed, "source %q failed", sourceName)
 	problem.Sources = []api.SourceFailure{{Source: sourceName, Code: failure.Code, Detail: failure.Detail}}
 	problem.RetryAfterSeconds = int(math.Ceil(failure.RetryAfter.Seconds()))
@@ -54,6 +52,15 @@ func (g *Gateway) convertError(sourceName string, err error) (_ *native.GatewayP
 	return &native.GatewayProblem{Problem: *problem, IsAuthenticationFailure: failure.IsAuthenticationFailure}, string(failure.Code)
 }
 
+// reportFailure logs err, and returns it as the failure of the source.
+func (g *Gateway) reportFailure(sourceName string, err error) *source.Error {
+	failure := g.classifyError(err)
+	g.failureLog.Do(func() {
+		g.logger.Warn("request failed", "source", fmt.Sprintf("%.64s", sourceName), "code", failure.Code, "detail", failure.Detail)
+	})
+	return failure
+}
+
 func (g *Gateway) classifyError(err error) *source.Error {
 	failure, isFailure := errors.AsType[*source.Error](err)
 	switch {
@@ -61,7 +68,7 @@ func (g *Gateway) classifyError(err error) *source.Error {
 		return failure
 	case errors.Is(err, context.DeadlineExceeded):
 		return source.Errorf(api.SourceTimeout, "the reply was not complete in time; if the source is slow and not down, "+
-			"lower max_scan_requests from %d, or raise source_timeout from %v", g.settings.MaxScanRequests, g.settings.SourceTimeout)
+			"raise source_timeout from %v", g.settings.SourceTimeout)
 	case errors.Is(err, limiter.ErrOverloaded):
 		return source.Errorf(api.SourceRateLimited, source.GatewayOverloadDetail)
 	}

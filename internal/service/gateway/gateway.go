@@ -1,5 +1,5 @@
-// Package gateway serves sources of any type in the native protocol, from a process that runs beside them. It applies
-// the whole filter on site, and keeps nothing between requests: a cursor holds the position of the scan.
+// Package gateway serves sources of any type to the nodes, from a process that runs beside them. It runs their iterators
+// and applies the whole filter on site, and keeps nothing between requests.
 package gateway
 
 import (
@@ -72,6 +72,7 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 		}
 		g.upstreamByName[entry.Name] = &upstream{
 			name: entry.Name, connector: connector, capabilities: connector.Capabilities(), policy: scheduler.New(entry, environment, policyMetrics),
+			metrics: g.metrics.bindSource(entry.Name),
 		}
 		g.upstreamByName[entry.Name].policy.AdoptConnectionLimit(connector)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 )
 
 // writeTimeout bounds how long a client that does not read holds the memory of its reply.
@@ -32,10 +33,10 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 		}
 	})
 	routes.Handle("GET /metrics", g.requireAccess(promhttp.HandlerFor(g.registry, promhttp.HandlerOpts{})))
+	routes.Handle("POST /"+site.Path, g.requireAccess(http.HandlerFunc(g.serveSite)))
 	for endpoint, handler := range map[string]http.Handler{
-		"search": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.search, g.settings.SourceTimeout))),
-		// A client that needs protocol 2 uses this path, so that an older gateway refuses it.
-		"search/v2": gzhttp.GzipHandler(g.buildHandler(limitDuration(g.searchWithHeartbeat, g.getMaxReplyDuration()))),
+		"search":    http.HandlerFunc(refuseEarlierProtocol),
+		"search/v2": http.HandlerFunc(refuseEarlierProtocol),
 		"count":     g.buildCountHandler(),
 		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
 		"content":   g.buildHandler(openContent),
@@ -90,8 +91,7 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 		case err != nil:
 			code = g.writeFailure(x, err)
 		}
-		g.metrics.requests.WithLabelValues(name, code).Inc()
-		g.metrics.durations.WithLabelValues(name).Observe(time.Since(start).Seconds())
+		target.metrics.recordRequest(code, time.Since(start))
 		// net/http also cancels a request whose body has timed out, and its client is still waiting.
 		if errors.Is(err, errBodyCut) || err != nil && code == "canceled" {
 			panic(http.ErrAbortHandler) // A return would end the body as if it were whole.
@@ -149,26 +149,6 @@ func limitDuration(operate operation, timeout time.Duration) operation {
 		defer cancel()
 		return operate(ctx, x)
 	}
-}
-
-func (g *Gateway) searchWithHeartbeat(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
-	x.heartbeat.start(x.writer)
-	return g.search(ctx, x)
-}
-
-func (g *Gateway) search(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
-	if err := x.request.validateSearch(&x.upstream.capabilities); err != nil {
-		return nil, err
-	}
-	result, err := x.search(ctx, g.settings.MaxScanRequests)
-	if err != nil {
-		return nil, err
-	}
-	if x.request.NeedsCurrentScope {
-		result.scopes = x.listReplyScopes()
-	}
-	g.metrics.recordReply(x.upstream.name, result)
-	return func(writer http.ResponseWriter) error { return result.write(writer, x.request) }, nil
 }
 
 // buildCountHandler sends a heartbeat only to a client that can read a late problem.

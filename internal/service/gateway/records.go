@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"context"
-	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
@@ -13,7 +12,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -26,70 +27,28 @@ const (
 	contentBufferBytes = 64 << 10
 )
 
-// addRow appends a copy of row, a match, to result.
-func (x *exchange) addRow(result *reply, row *source.Row) error {
-	if maxRowBytes := x.upstream.capabilities.MaxRowBytes; len(row.JSON) > maxRowBytes {
-		return source.Errorf(api.SourceOverlongPage, "a row of %d bytes exceeds max_row_bytes %d", len(row.JSON), maxRowBytes)
-	}
-	if err := x.Reserve(len(row.JSON)); err != nil {
-		return err
-	}
-	x.definition.GetMatcher().MarkUnreadable(&row.Record)
-	result.rows = append(result.rows, replyRow{id: string(row.ID), fields: row.AppendFields(nil), locator: string(row.Locator)})
-	return nil
-}
-
-// fetchLocatedRows returns the matches that have the locators of the request.
-func (x *exchange) fetchLocatedRows(ctx context.Context) (*reply, error) {
-	definition := &x.definition
-	request := source.PageRequest{
-		Filter: definition.Pushed, Residual: definition.Residual, Order: definition.Order, KeepsSourceOrder: definition.KeepsSourceOrder,
-		KeyRules: definition.KeyRules, UsesContract: definition.UsesContract,
-		Limit: definition.Capabilities.MaxPageSize, Memory: x,
-	}
-	for _, text := range x.request.Locators {
-		locator, err := base64.RawURLEncoding.DecodeString(text)
-		if err != nil {
-			return nil, api.NewProblem(api.CodeInvalidRequest, "an element of locators is not base64url")
-		}
-		request.Locators = append(request.Locators, string(locator))
-	}
-	if x.isEmpty() {
-		return &reply{}, nil
-	}
-	return scheduler.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
-		defer scan.RecoverPanic(&err)
-		result := &reply{}
-		_, err = definition.Connector.FetchPage(ctx, request, func(row *source.Row) error {
-			result.scannedRowCount++
-			switch {
-			case result.scannedRowCount > int64(len(request.Locators)):
-				return source.Errorf(api.SourceOverlongPage, "a reply has more rows than its %d locators", len(request.Locators))
-			case !isMatch(definition.GetMatcher(), row):
-				return nil
-			}
-			return x.addRow(result, row)
-		})
-		return result, err
-	})
-}
-
+// fetchRecord serves POST /record, whose reply is that of a native source with one row.
 func fetchRecord(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
 	reader, canRead := source.GetRecordReader(x.upstream.connector)
 	if !canRead {
 		return nil, errors.ErrUnsupported
 	}
 	x.heartbeat.start(x.writer)
-	result, err := scheduler.Execute(ctx, x.upstream.policy, x.call, func(ctx context.Context) (_ *reply, err error) {
-		defer scan.RecoverPanic(&err)
-		result := &reply{}
-		err = reader.FetchRecord(x.heartbeat.monitorProgress(ctx), x.request.ID, func(row *source.Row) error { return x.addRow(result, row) })
-		if err == nil && len(result.rows) == 0 {
+	found, err := execute(ctx, &x.transport, x.call, func(ctx context.Context) (found iterator.Match, err error) {
+		defer stream.RecoverPanic(&err)
+		err = reader.FetchRecord(ctx, x.request.ID, func(row *source.Row) (err error) {
+			found, err = x.copyRow(row, nil, x.upstream.capabilities.MaxRowBytes)
+			return err
+		})
+		if err == nil && found.Fields == nil {
 			err = source.ErrRecordNotFound
 		}
-		return result, err
+		return found, err
 	})
-	return func(writer http.ResponseWriter) error { return result.write(writer, &request{}) }, err
+	return func(writer http.ResponseWriter) error {
+		_, err := writer.Write(append(site.AppendRow([]byte(`{"rows":[`), &found), `],"next_cursor":null}`...))
+		return err
+	}, err
 }
 
 // openContent reads the first bytes of the original, so that a failure before them is an ordinary problem response.

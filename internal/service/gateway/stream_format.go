@@ -6,95 +6,81 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// The source.StreamFormat of a gateway holds the position.Class of its method, these flags, and a hash of the rest.
+// The source.StreamFormat of a gateway holds the iterator.Class of its first method, these flags, and a hash of the rest. Tokens of
+// earlier releases hold such values too.
 const (
-	classMask          source.StreamFormat = 3
-	format1MarkersFlag source.StreamFormat = 4
-	// earlierKeysFlag carries cursorLayout.hasEarlierKeys to requests without a cursor. A keyset never has format1MarkersFlag.
-	earlierKeysFlag = format1MarkersFlag
+	classMask source.StreamFormat = 3
+	// earlierKeysFlag is iterator.Wrapping.HasEarlierKeys in a keyset. Only earlier releases set it, also with other classes.
+	earlierKeysFlag source.StreamFormat = 4
 	// innerFormatFlag is set if the hash covers a format that the source has reported.
 	innerFormatFlag source.StreamFormat = 8
 )
 
 const streamHashShift = 4
 
-// selectMethod returns how a request without a cursor is read, and reports whether the source still has that method.
-func (u *upstream) selectMethod(asked *request) (_ scan.Method, hasFormat1Markers, exists bool) {
-	methods, pinned := plan.ListWalkMethods(u.connector, asked.Order, asked.UsesContract, asked.Sequential), asked.getStreamFormat()
-	isSelected := func(scan.Method) bool { return true }
-	switch {
-	case pinned != 0:
-		methods = plan.ListStoredMethods(u.connector, asked.Order)
-		hasFormat1Markers = pinned&format1MarkersFlag != 0
-		isSelected = func(method scan.Method) bool { return method.Class == position.Class(pinned&classMask) }
-	case !asked.AnyOrder || asked.MethodRule == source.MethodRuleFormat1:
-		hasFormat1Markers = true
-		isSelected = func(method scan.Method) bool { return method.Order == asked.Order }
-	case asked.MethodRule == source.MethodRuleFormat2:
-		isSelected = func(method scan.Method) bool { return plan.IsFormat2Method(u.connector, method) }
-	case asked.MethodRule == source.MethodRuleNoRanges:
-		isSelected = func(method scan.Method) bool { return method.Class != position.Seekable }
-	}
-	index := slices.IndexFunc(methods, isSelected)
-	if index < 0 {
-		return scan.Method{}, false, false
-	}
-	return methods[index], hasFormat1Markers, true
-}
-
-// hashSettings returns the hash of the settings that the rows of definition depend on, and with includesCursors also its cursors.
-func hashSettings(definition *scan.Definition, includesCursors bool) uint64 {
+// hashSettings returns the hash of the settings that the rows of the stream depend on.
+func (s *siteStream) hashSettings() uint64 {
+	definition := s.definition
 	hashes := definition.Capabilities.SettingHashes
 	if hashes == nil {
 		return 0
 	}
 	sum := hashes.HashStream(definition.Order, definition.Ordering)
-	for _, name := range query.And(definition.Pushed, definition.Residual).ListFields() {
-		if name != definition.Ordering.Field { // sum covers the key, on which only some requests of a walk have a predicate.
-			sum += hashes.ValueByField[name]
+	names := query.And(definition.Pushed, definition.Residual).ListFields()
+	for _, added := range slices.Backward(s.asked.Overlays) {
+		for _, alias := range added.Aliases {
+			if index := slices.Index(names, alias.Name); index >= 0 {
+				names[index] = alias.Value
+			}
 		}
 	}
-	if includesCursors && definition.CursorType != source.CursorKeyset {
-		for _, name := range definition.Pushed.ListFields() {
-			sum += hashes.PushdownByField[name]
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if name != definition.Ordering.Field { // sum covers the key, on which only some requests of a walk have a predicate.
+			sum += hashes.ValueByField[name]
 		}
 	}
 	return sum
 }
 
-// usesEarlierKeys reports whether the request names the current key rules for a stream that began with a gateway which ignored them.
-func (x *exchange) usesEarlierKeys() bool {
-	return x.request.KeyRules.HasCurrentTieOrder() && isTimeKeyset(&x.codec.definition) &&
-		(x.codec.layout.hasEarlierKeys || x.request.getStreamFormat()&earlierKeysFlag != 0)
+// appendCursorSettings appends what else gives the cursors of definition their meaning, unless a key or a keyset proves the position.
+func appendCursorSettings(description []byte, definition *stream.Definition) []byte {
+	if definition.CursorType == source.CursorKeyset {
+		return description
+	}
+	description = definition.Pushed.AppendJSON(description)
+	for _, name := range definition.Pushed.ListFields() {
+		description = fmt.Appendf(description, " %d", definition.Capabilities.SettingHashes.HashField(name, true))
+	}
+	return description
 }
 
-// computeStreamFormat returns the format of the stream that x has read.
-func (x *exchange) computeStreamFormat() source.StreamFormat {
-	definition, pinned := &x.codec.definition, x.request.getStreamFormat()
-	format, orderName := source.StreamFormat(definition.Class), "time"
-	if x.codec.layout.hasFormat1Markers {
-		format |= format1MarkersFlag
+// computeStreamFormat returns the format of the stream that s has read. That is s.format if the stream has it.
+func (s *siteStream) computeStreamFormat(inner source.StreamFormat) source.StreamFormat {
+	definition, pinned := s.definition, s.format
+	method, orderName := definition.Method, "source "+definition.Ordering.String()
+	if definition.Order != source.OrderSource {
+		orderName = "time"
+		if pinned != 0 { // A start time or a previous page may read the same rows by another method.
+			method.Class = iterator.Class(pinned & classMask)
+		}
 	}
-	if x.usesEarlierKeys() && (pinned == 0 || pinned&earlierKeysFlag != 0) {
-		format |= earlierKeysFlag
-	}
-	if definition.Order == source.OrderSource {
-		orderName = "source " + definition.Ordering.String()
-	}
-	description := fmt.Appendf(nil, "%q %d %q %d", plan.GetPositionFormat(&x.upstream.capabilities, definition.Method),
-		definition.CursorType, orderName, hashSettings(definition, false))
-	ignoresInner := x.upstream.capabilities.MayOmitStreamFormat && x.request.MethodRule == source.MethodRuleRelayed
+	format := source.StreamFormat(method.Class) | pinned&earlierKeysFlag
+	description := fmt.Appendf(nil, "%q %d %q %d",
+		plan.GetPositionFormat(&s.upstream.capabilities, method), definition.CursorType, orderName, s.hashSettings())
 	// The source may be a gateway that has been upgraded since the stream began.
-	if inner := x.connector.formatPin.Load(); inner != 0 && !ignoresInner && (pinned == 0 || pinned&innerFormatFlag != 0) {
+	if inner != 0 && (pinned == 0 || pinned&innerFormatFlag != 0) {
 		format |= innerFormatFlag
 		description = fmt.Appendf(description, " %d", inner)
+	}
+	if s.asked.UsesContract && method.Class != iterator.ClassSeekable {
+		description = appendCursorSettings(description, definition)
 	}
 	scopes := definition.Capabilities.SettingHashes.ListScopes()
 	if len(scopes) == 0 || pinned == format|hashDescription(description) { // A stream that began without a scope keeps its format.
@@ -113,15 +99,21 @@ func hashDescription(description []byte) source.StreamFormat {
 	return max(hash, 1) << streamHashShift
 }
 
-// checkStreamFormat returns the format of the reply, or an error. readErr is the result of the scan, which a changed format explains.
-func (x *exchange) checkStreamFormat(readErr error) (source.StreamFormat, error) {
-	pinned := x.request.getStreamFormat()
-	if pinned&innerFormatFlag != 0 && x.connector.formatPin.Load() == 0 && (readErr != nil || x.start.AtEnd || x.upstream.capabilities.MayOmitStreamFormat) {
-		return pinned, readErr
+// checkStreamFormat returns an error unless the replies so far have the pinned format, and pins theirs if there is none.
+// hasReply is false if the source has not answered.
+func (s *siteStream) checkStreamFormat(hasReply bool) error {
+	var inner source.StreamFormat
+	if s.definition.FormatPin != nil {
+		inner = s.definition.FormatPin.Load()
 	}
-	actual := x.computeStreamFormat()
-	if err := pinned.CheckReply(actual); err != nil {
-		return 0, err
+	lacksInner := s.format&innerFormatFlag != 0 && inner == 0
+	if s.isFormatChecked || lacksInner && (!hasReply || s.upstream.capabilities.MayOmitStreamFormat) {
+		return nil
 	}
-	return actual, readErr
+	actual := s.computeStreamFormat(inner)
+	if err := s.format.CheckReply(actual); err != nil {
+		return err
+	}
+	s.format, s.isFormatChecked = actual, true // From here on, the FormatPin of the definition refuses a change.
+	return nil
 }

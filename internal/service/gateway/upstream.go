@@ -4,16 +4,14 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
-	// baseLeaseBytes is the memory of a request besides its rows: its goroutines, parser and compressor.
+	// baseLeaseBytes is the memory of a request for one source besides its rows: its goroutines, parser and compressor.
 	baseLeaseBytes = 512 << 10
 	// expectedRowBytes is leased for each row at admission, so that overload queues a request instead of aborting it.
 	expectedRowBytes = 1 << 10
@@ -25,10 +23,12 @@ type upstream struct {
 	connector    source.Connector
 	capabilities source.Capabilities
 	policy       *scheduler.Policy
+	metrics      *sourceMetrics
 }
 
-// exchange is one admitted request to an upstream. It is the scan.Transport of the request's stream.
+// exchange is one admitted request to an endpoint of an upstream.
 type exchange struct {
+	transport
 	upstream *upstream
 	request  *request
 	writer   http.ResponseWriter
@@ -37,57 +37,67 @@ type exchange struct {
 	// cancel ends the context of the request.
 	cancel    context.CancelFunc
 	heartbeat heartbeat
-	call      scheduler.Call
 	lease     *limiter.Lease
-	usage     *limiter.Usage
-
-	definition scan.Definition
-	// connector is that of definition.
-	connector *requestConnector
-	codec     *cursorCodec
-	start     position.Position
-	// firstKey, unless it is position.FirstKey, starts a range that the source does not apply.
-	firstKey position.Key
-	markers  markerSelector
-	// scopeLog holds the scopes that a gateway behind this one has stated.
-	scopeLog source.ScopeLog
 }
 
-// admit plans the request and leases its memory, which the caller releases once the reply is written.
-func (x *exchange) admit(ctx context.Context, memory *limiter.Limiter, callerID string) error {
-	err := x.defineStream()
+// admit leases the memory of the request, which the caller releases once the reply is written.
+func (x *exchange) admit(ctx context.Context, memory *limiter.Limiter, callerID string) (err error) {
+	x.lease, err = memory.Admit(ctx, callerID, limiter.Cheap, baseLeaseBytes)
 	if err != nil {
 		return err
 	}
-	x.call = scheduler.Call{Caller: callerID}
-	if x.definition.IsFiltered() || x.request.Limit >= native.GatewayPageSize {
-		x.call.Class = scheduler.ClassScan
+	x.transport = transport{
+		policy: x.upstream.policy, call: scheduler.Call{Caller: callerID}, progress: &x.heartbeat.progress,
+		usage: limiter.NewUsage(x.lease, min(baseLeaseBytes, x.lease.GetSize())),
 	}
-	class := limiter.Cheap
-	if x.call.IsBulk() {
-		class = limiter.Bulk
-	}
-	rowBytes := int64(min(max(x.request.Limit, 0), native.GatewayPageSize)) * expectedRowBytes
-	x.lease, err = memory.Admit(ctx, callerID, class, baseLeaseBytes+rowBytes)
-	if err != nil {
-		return err
-	}
-	x.usage = limiter.NewUsage(x.lease, min(baseLeaseBytes, x.lease.GetSize()))
 	return nil
 }
 
-func (x *exchange) Execute(ctx context.Context, read scan.Read, attempt func(context.Context) (*scan.Reply, error)) (*scan.Reply, error) {
-	call := x.call
-	call.Sequence = read.Sequence
-	call.ExpectedBytes = read.RowCount * expectedRowBytes
-	return scheduler.Execute(ctx, x.upstream.policy, call, attempt)
+// transport is the stream.Transport of one stream, and its site.Account if the source is another gateway.
+type transport struct {
+	policy *scheduler.Policy
+	call   scheduler.Call
+	usage  *limiter.Usage
+	// progress is nil if nobody watches it.
+	progress *progress
+	// maxRetainedBytes is zero for no bound.
+	maxRetainedBytes int
 }
 
-func (x *exchange) Reserve(byteCount int) error {
+func (t *transport) Execute(ctx context.Context, request stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
+	call := t.call
+	call.Sequence, call.ExpectedBytes = request.Sequence, request.RowCount*expectedRowBytes
+	return execute(ctx, t, call, attempt)
+}
+
+// execute runs attempt under the policy of the source, and reports its progress.
+func execute[T any](ctx context.Context, t *transport, call scheduler.Call, attempt func(context.Context) (T, error)) (T, error) {
+	if t.progress == nil {
+		return scheduler.Execute(ctx, t.policy, call, attempt)
+	}
+	return scheduler.Execute(ctx, t.policy, call, func(ctx context.Context) (T, error) {
+		t.progress.callCount.Add(1)
+		defer t.progress.callCount.Add(-1)
+		result, err := attempt(source.WithMonitor(ctx, progressMonitor{Monitor: source.GetMonitor(ctx), progress: t.progress}))
+		if err == nil {
+			t.progress.hasAdvanced.Store(true)
+		}
+		return result, err
+	})
+}
+
+func (t *transport) Reserve(byteCount int) error {
 	limiter.WaitForCollector(byteCount)
-	return x.usage.Reserve(int64(byteCount))
+	return t.usage.Reserve(int64(byteCount))
 }
 
-func (x *exchange) Release(byteCount int) { x.usage.Free(int64(byteCount)) }
+func (t *transport) Release(byteCount int) { t.usage.Free(int64(byteCount)) }
 
-func (*exchange) LimitRetainedBytes(byteCount int) int { return byteCount }
+func (t *transport) LimitRetainedBytes(byteCount int) int {
+	if t.maxRetainedBytes == 0 {
+		return byteCount
+	}
+	return min(byteCount, t.maxRetainedBytes)
+}
+
+func (*transport) CountRequest() {}

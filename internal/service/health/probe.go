@@ -66,6 +66,17 @@ func (w *Watcher) WrapConnector() source.Connector {
 // Unwrap lets source.As find the optional interfaces.
 func (c *observedConnector) Unwrap() source.Connector { return c.Connector }
 
+func (c *observedConnector) ObserveRead(duration time.Duration, hasRows bool, err error) {
+	switch {
+	case err != nil:
+		c.watcher.recordHint(api.HealthFailing)
+	case hasRows:
+		c.watcher.recordSuccess(duration)
+	default:
+		c.watcher.recordHint(api.HealthOK)
+	}
+}
+
 func (c *observedConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	startTime := time.Now()
 	hasRows := false
@@ -75,13 +86,10 @@ func (c *observedConnector) FetchPage(ctx context.Context, request source.PageRe
 	})
 	_, isSourceFailure := errors.AsType[*source.Error](err)
 	switch {
-	case scheduler.IsExpired(ctx) || ctx.Err() == nil && isSourceFailure:
+	case scheduler.IsExpired(ctx):
 		c.watcher.recordHint(api.HealthFailing)
-	case ctx.Err() != nil || err != nil:
-	case hasRows:
-		c.watcher.recordSuccess(time.Since(startTime))
-	default:
-		c.watcher.recordHint(api.HealthOK)
+	case ctx.Err() == nil && (err == nil || isSourceFailure):
+		c.ObserveRead(time.Since(startTime), hasRows, err)
 	}
 	return next, err
 }

@@ -32,6 +32,7 @@ var nativeRuleByPath = map[string]rule{
 	"tls":              ignoreHarmless,
 	"proxy":            ignoreHarmless,
 	"url":              ignoreHarmless,
+	"replica_urls":     ignoreHarmless,
 	"credentials":      ignoreHarmless,
 	"http2":            ignoreHarmless,
 	"fixed_page_size":  ignoreHarmless,

@@ -51,10 +51,10 @@ func (c enabledConnector) Capabilities() source.Capabilities {
 func Wrap(inner source.Connector) (source.Connector, error) {
 	capabilities := inner.Capabilities()
 	switch {
+	case capabilities.AppliesWholeFilter:
+		return nil, errors.New("run_ahead requires every row; behind a gateway, set it in the gateway's configuration")
 	case capabilities.CursorType != source.CursorOpaque:
 		return nil, errors.New("run_ahead requires opaque cursors; with offsets, page numbers and keysets every loop is already caught")
-	case capabilities.ProgressMarkers:
-		return nil, errors.New("run_ahead requires every row; behind a gateway, set it in the gateway's configuration")
 	}
 	return enabledConnector{inner}, nil
 }

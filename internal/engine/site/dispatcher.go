@@ -1,0 +1,62 @@
+package site
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Options configures a Dispatcher.
+type Options struct {
+	CallerID        string
+	AllowIncomplete bool
+	// Linger, if positive, makes the dispatcher flush by itself, that long after a demand. It suits readers that advance
+	// independently of each other, and whose throughput matters more than one round trip.
+	Linger time.Duration
+}
+
+// Dispatcher gathers the demands of one page, export or count into one request for each site. It is safe for concurrent use.
+type Dispatcher struct {
+	options Options
+	ctx     context.Context //nolint:containedctx // A Dispatcher lives for one request, and its flushes have no context.
+
+	mutex   sync.Mutex
+	pending []*Reader
+}
+
+// NewDispatcher returns a Dispatcher whose requests end with ctx.
+func NewDispatcher(ctx context.Context, options Options) *Dispatcher {
+	return &Dispatcher{options: options, ctx: ctx}
+}
+
+// addPending requires the mutex.
+func (d *Dispatcher) addPending(reader *Reader) {
+	d.pending = append(d.pending, reader)
+	if len(d.pending) == 1 && d.options.Linger > 0 {
+		time.AfterFunc(d.options.Linger, d.Flush)
+	}
+}
+
+// Flush sends the prepared demands, and does not wait for their replies.
+func (d *Dispatcher) Flush() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.pending) == 0 {
+		return
+	}
+	readersByClient := map[Client][]*Reader{}
+	for _, reader := range d.pending {
+		reader.state = stateOpen
+		readersByClient[reader.member.Client] = append(readersByClient[reader.member.Client], reader)
+	}
+	d.pending = nil
+	callerHash := xxh3.HashString(d.options.CallerID) // A site does not learn who searches it.
+	for _, siteReaders := range readersByClient {
+		for readers := range slices.Chunk(siteReaders, MaxStreamCount) {
+			go serveReaders(d.ctx, Request{CallerHash: callerHash, AllowIncomplete: d.options.AllowIncomplete}, readers)
+		}
+	}
+}

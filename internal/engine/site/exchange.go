@@ -1,0 +1,167 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// maxRetryCount bounds the requests for the remainder of a reply that was cut, or for which the gateway had no memory.
+	maxRetryCount = 3
+	// overloadDelay precedes the first retry at a gateway without memory, and doubles.
+	overloadDelay = 100 * time.Millisecond
+)
+
+var errAbandoned = errors.New("no reader takes the rest of the reply")
+
+// exchange is one request and its reply.
+type exchange struct {
+	request Request
+	// streams is parallel to request.Streams.
+	streams   []openStream
+	openCount int
+	sendTime  time.Time
+	// isAnswered is true once a frame has arrived.
+	canRetry, isAnswered bool
+	// retried lists the readers that need another request. isOverloaded is true if it must wait.
+	retried      []*Reader
+	isOverloaded bool
+	// hasDroppedStream is true if frames arrive that no reader takes.
+	hasDroppedStream bool
+}
+
+type openStream struct {
+	// reader is nil once the stream has ended.
+	reader   *Reader
+	hasBatch bool
+}
+
+// serveReaders sends the demands of readers, which belong to one site, until each has ended or failed.
+func serveReaders(ctx context.Context, template Request, readers []*Reader) {
+	for retryCount := 0; len(readers) > 0; retryCount++ {
+		x := &exchange{request: template, canRetry: retryCount < maxRetryCount, openCount: len(readers)}
+		for _, reader := range readers {
+			x.streams = append(x.streams, openStream{reader: reader})
+		}
+		err := x.execute(ctx, readers[0].member)
+		for index := range x.streams {
+			x.finishStream(ctx, index, err)
+		}
+		if readers = x.retried; x.isOverloaded {
+			delay := overloadDelay << retryCount
+			_ = sleep.For(ctx, delay/2+rand.N(delay)) // The next request reports the end of ctx.
+		}
+	}
+}
+
+// execute returns the failure of the streams that it leaves open.
+func (x *exchange) execute(ctx context.Context, member *Member) (err error) {
+	defer stream.RecoverPanic(&err)
+	x.request.Timeout = member.Timeout
+	var filters filterTable
+	for _, open := range x.streams {
+		options := &open.reader.options
+		options.Account.CountRequest()
+		x.request.NeedsScopes = x.request.NeedsScopes || options.Definition.ScopeLog != nil
+		x.request.Streams = append(x.request.Streams, open.reader.buildStream(filters.add(options.Definition)))
+	}
+	x.request.Filters, x.sendTime = filters.filters, time.Now()
+	if err := member.Client.Execute(ctx, &x.request, x.acceptFrame); err != nil {
+		return err
+	}
+	return &source.Error{Code: api.SourceInvalidResponse, Detail: "the gateway's reply ends before its stream", Transient: true}
+}
+
+func (x *exchange) acceptFrame(frame *Frame) error {
+	x.isAnswered = true
+	open := &x.streams[frame.StreamIndex]
+	if open.reader == nil {
+		return nil
+	}
+	var err error
+	if frame.Batch != nil {
+		if !open.hasBatch {
+			open.reader.reportOutcome(time.Since(x.sendTime), frame.Batch.RowCount > 0, nil)
+		}
+		open.hasBatch = true
+		err = open.reader.acceptBatch(frame)
+	}
+	switch {
+	case err != nil:
+		x.hasDroppedStream = x.hasDroppedStream || frame.End == nil
+	case frame.End == nil:
+		return nil
+	case frame.End.Failure != nil:
+		err = frame.End.Failure.ToError()
+	case !open.hasBatch: // The reader would ask again without end.
+		err = source.Errorf(api.SourceInvalidResponse, "the gateway ended a stream without a batch")
+	}
+	x.finishStream(context.Background(), frame.StreamIndex, err)
+	if x.openCount == 0 && x.hasDroppedStream {
+		return errAbandoned
+	}
+	return nil
+}
+
+// finishStream ends the stream at index with err, which may be nil, or lists it for another request.
+func (x *exchange) finishStream(ctx context.Context, index int, err error) {
+	reader := x.streams[index].reader
+	if reader == nil {
+		return
+	}
+	x.streams[index].reader = nil
+	x.openCount--
+	failure, isFailure := errors.AsType[*source.Error](err)
+	switch {
+	case ctx.Err() != nil:
+		err = ctx.Err()
+	case !isFailure:
+	case x.canRetry && x.isRetryable(failure) && reader.progress.CountMissingRows(&reader.demand) > 0:
+		x.retried = append(x.retried, reader)
+		x.isOverloaded = x.isOverloaded || !failure.Transient
+		reader.signal()
+		return
+	default:
+		reader.reportOutcome(time.Since(x.sendTime), false, failure)
+	}
+	reader.finishRequest(err)
+}
+
+// isRetryable is false for the refusal of a whole request, which the Client has already repeated.
+func (x *exchange) isRetryable(failure *source.Error) bool {
+	return failure.Transient || x.isAnswered && source.IsGatewayOverload(failure.Code, failure.Detail)
+}
+
+// filterTable holds the distinct filters of a request.
+type filterTable struct {
+	filters []Filter
+	// bound is parallel to filters.
+	bound []query.Filter
+}
+
+// add returns the index of the filter of definition.
+func (t *filterTable) add(definition *stream.Definition) int {
+	filter, schema := definition.Pushed, definition.PinnedSchema
+	for index, known := range t.bound { // Sources with equal fields share one filter, which is then encoded once.
+		isShared := known.Kind == filter.Kind && known.Predicate == filter.Predicate && len(known.Children) == len(filter.Children) &&
+			(len(known.Children) == 0 || &known.Children[0] == &filter.Children[0])
+		if isShared && slices.Equal(t.filters[index].PinnedSchema, schema) {
+			return index
+		}
+	}
+	t.bound = append(t.bound, filter)
+	t.filters = append(t.filters, Filter{
+		JSON: string(filter.AppendJSON(nil)), ReadsMarkup: filter.ReadsMarkup(), HasGrammar1: definition.KeepsSourceOrder,
+		PinnedSchema: schema,
+	})
+	return len(t.filters) - 1
+}

@@ -1,0 +1,130 @@
+package site
+
+import (
+	"context"
+	"encoding/base64"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/structcodec"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// maxPageScanFactor times the limit of a page bounds the rows that the gateway scans for it.
+const maxPageScanFactor = 1000
+
+// pageCursor is the cursor of FetchPage.
+type pageCursor struct {
+	StreamFormat source.StreamFormat
+	Continuation iterator.Continuation
+}
+
+func (c pageCursor) encode() []byte {
+	return base64.RawURLEncoding.AppendEncode(nil, structcodec.Append(nil, &c))
+}
+
+// FetchPage serves source.Connector.FetchPage by a request of its own, for probes and checks. It yields only the rows that
+// pass request.Filter, each with a cursor, whatever cursors the source has. It does not send m.Overlay.
+func (m *Member) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	var cursor pageCursor
+	if request.Cursor.Valid {
+		encoded, _ := base64.RawURLEncoding.DecodeString(request.Cursor.Value)
+		if _, err := structcodec.Decode(encoded, &cursor); err != nil {
+			return source.Cursor{}, source.Errorf(api.SourceReconfigured, "the cursor is malformed")
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader := m.openPageReader(ctx, &request, cursor)
+	limit := int64(max(request.Limit, len(request.Locators)))
+	demand := iterator.Demand{MinRowCount: limit, MinMatchCount: limit, MaxRowCount: maxPageScanFactor * limit}
+	reader.Prepare(demand, 0)
+	reader.dispatcher.Flush()
+	defer source.GetMonitor(ctx).SuspendTimeout()() // The Client and the gateway apply the timeout.
+	var row source.Row
+	for rowCount := int64(0); ; {
+		batch, err := reader.Next(ctx, demand)
+		if batch == nil {
+			return source.NewCursor(string(cursor.encode())), err
+		}
+		cursor.StreamFormat = reader.options.Definition.FormatPin.Load()
+		for index := range batch.Matches {
+			if rowCount++; rowCount > limit {
+				return source.NewCursor(string(cursor.encode())), nil
+			}
+			match := &batch.Matches[index]
+			cursor.advance(batch, match.Index+1)
+			if err := parseMatch(&row, match); err != nil {
+				return source.Cursor{}, err
+			}
+			row.Cursor = cursor.encode()
+			if err := yield(&row); err != nil {
+				return source.Cursor{}, err
+			}
+		}
+		if batch.IsLast {
+			return source.Cursor{}, nil
+		}
+		cursor.advance(batch, batch.RowCount)
+	}
+}
+
+func (c *pageCursor) advance(batch *iterator.Batch, rowCount int) {
+	if checkpoint, isFound := batch.Resumer.GetContinuation(rowCount); isFound {
+		c.Continuation = checkpoint.Continuation
+	}
+}
+
+func (m *Member) openPageReader(ctx context.Context, request *source.PageRequest, cursor pageCursor) *Reader {
+	definition := &stream.Definition{
+		Pushed: query.And(request.Filter, request.Residual), FormatPin: &stream.FormatPin{},
+		Rules: stream.Rules{
+			KeepsSourceOrder: request.KeepsSourceOrder, UsesContract: request.UsesContract, KeyRules: request.KeyRules,
+			MaxFileMemoryBytes: request.MaxFileMemoryBytes, MaxFileBytes: request.MaxFileBytes, MaxTextBytes: request.MaxTextBytes,
+		},
+	}
+	definition.Method = iterator.Method{Class: iterator.ClassKeyset, CursorType: source.CursorKeyset, Order: request.Order}
+	definition.Capabilities.ReadsSequentially = request.ReadsSequentially
+	definition.FormatPin.Store(cursor.StreamFormat)
+	bare := &Member{Client: m.Client, SourceName: m.SourceName, Timeout: m.Timeout}
+	return NewDispatcher(ctx, Options{}).newMemberReader(bare, ReaderOptions{
+		Definition: definition, Start: iterator.Start{Continuation: cursor.Continuation}, Locators: request.Locators,
+		Account: pageAccount{request.Memory},
+	})
+}
+
+// AppendRow appends match as one JSON object, with its id.
+func AppendRow(buffer []byte, match *iterator.Match) []byte {
+	buffer = record.AppendString(append(buffer, `{"id":`...), match.ID)
+	if len(match.Fields) > len("{}") {
+		buffer = append(buffer, ',')
+	}
+	return append(buffer, match.Fields[1:]...)
+}
+
+// parseMatch makes row the row of match.
+func parseMatch(row *source.Row, match *iterator.Match) error {
+	if _, err := row.Parse(AppendRow(nil, match)); err != nil {
+		return source.Errorf(api.SourceInvalidResponse, "a row of the gateway's reply is malformed")
+	}
+	row.Locator = []byte(match.Locator)
+	row.MayRepeat = match.MayRepeat
+	return nil
+}
+
+// pageAccount is the Account of a source.PageRequest.
+type pageAccount struct{ memory source.MemoryAccount }
+
+func (a pageAccount) Reserve(byteCount int) error {
+	if a.memory == nil {
+		return nil
+	}
+	return a.memory.Reserve(byteCount)
+}
+
+func (pageAccount) LimitRetainedBytes(byteCount int) int { return byteCount }
+
+func (pageAccount) CountRequest() {}

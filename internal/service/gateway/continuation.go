@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// The node plans a stream from its entry. If that is stale, or an earlier release has printed it, the source is read by another
+// method, and its continuations are wrapped to say by which.
+
+// openContinuation sets the start and the wrapping of s, and returns the method by which connector is read.
+func (s *siteStream) openContinuation(connector source.Connector, filter query.Filter) (method iterator.Method, err error) {
+	s.start = s.asked.Start
+	planned, exists, isWrapped := s.asked.Method, true, false
+	s.wrapping, s.start.Continuation, isWrapped = s.start.Continuation.Unwrap()
+	switch pinned := s.asked.StreamFormat; {
+	case !isWrapped && s.start.Continuation.GetKind() == iterator.KindGatewayCursor:
+		if method, err = s.convertEarlierCursor(connector, filter); err != nil {
+			return method, err
+		}
+	case isWrapped:
+		method, exists = findMethod(connector, planned, s.wrapping.Class)
+	case pinned != 0 && planned.Order == source.OrderSource:
+		method, exists = findMethod(connector, planned, iterator.Class(pinned&classMask))
+	default:
+		method = s.selectMethod(connector)
+	}
+	if !exists {
+		return method, source.Errorf(api.SourceReconfigured, "the source's cursor type, ordered_by or pushdown changed since the search began")
+	}
+	if s.asked.Start.Continuation.Hint == "" && s.asked.Start.Continuation.GetKind() != iterator.KindGatewayCursor {
+		s.wrapping.IsGuarded = plan.NeedsGuard(connector, method) // Only a cursor depends on it.
+	}
+	if method.Class == iterator.ClassKeyset && method.Order != source.OrderSource && s.asked.StreamFormat&earlierKeysFlag != 0 {
+		s.wrapping.HasEarlierKeys = s.asked.KeyRules.HasCurrentTieOrder()
+	}
+	s.wrapping.Class = method.Class
+	isAsPlanned := method.Class == planned.Class || method.HasKey && planned.HasKey
+	s.isWrapped = !isAsPlanned || s.wrapping.IsGuarded || s.wrapping.HasEarlierKeys
+	return method, nil
+}
+
+// selectMethod returns the planned method if the source has it, and otherwise its best.
+func (s *siteStream) selectMethod(connector source.Connector) iterator.Method {
+	planned := s.asked.Method
+	if method, exists := findMethod(connector, planned, planned.Class); exists {
+		return method
+	}
+	return plan.ListWalkMethods(connector, planned.Order, s.asked.UsesContract, s.asked.ReadsSequentially)[0]
+}
+
+// findMethod returns the method of class that gives the order of planned. In a time order, any source can continue from a key.
+func findMethod(connector source.Connector, planned iterator.Method, class iterator.Class) (_ iterator.Method, exists bool) {
+	methods := plan.ListStoredMethods(connector, planned.Order)
+	index := slices.IndexFunc(methods, func(method iterator.Method) bool {
+		return method.Class == class && (planned.Ordering.Field == "" || method.Ordering == planned.Ordering)
+	})
+	switch {
+	case index >= 0:
+		return methods[index], true
+	case planned.Order == source.OrderSource || class == iterator.ClassKeyset || class == iterator.ClassUnordered:
+		return iterator.Method{}, false
+	}
+	return iterator.Method{
+		Class: iterator.ClassOrdered, HasKey: true, CursorType: connector.Capabilities().CursorType,
+		Order: planned.Order, Ordering: plan.GetTimeOrdering(planned.Order),
+	}, true
+}
+
+// wrap returns inner as the node stores it, with as much detail as the token has space for, and reports whether it has kept
+// its Hint.
+func (s *siteStream) wrap(inner iterator.Continuation) (_ iterator.Continuation, hasHint bool) {
+	if !s.isWrapped {
+		return inner, true
+	}
+	wrapped, maxBytes := s.wrapping.Wrap(inner, !s.asked.Method.HasKey), s.asked.MaxContinuationBytes
+	isPlannedKeyset := s.asked.Method.Class == iterator.ClassKeyset // The token shortens any other by itself.
+	for detail := iterator.DetailHinted; detail <= iterator.DetailMinimal && isPlannedKeyset && maxBytes > 0; detail++ {
+		if len(wrapped.Position)+len(wrapped.Hint) > maxBytes {
+			wrapped = wrapped.Shorten(detail)
+		}
+	}
+	return wrapped, wrapped.Hint != "" || inner.Hint == ""
+}

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// count returns the number of matches, or nil if there is no cheap way to know. Where the source counts only a
+// superset, the matches among its first rows give the number itself or their share.
+func (x *exchange) count(ctx context.Context) (*api.HitCount, error) {
+	connector := x.upstream.connector
+	filter, err := decodeFilter(x.request.Filter, x.upstream.capabilities.Schema)
+	if err != nil {
+		return nil, err
+	}
+	definition := plan.DefineStream(connector, filter, plan.ListMethods(connector, source.OrderSource)[0])
+	definition.OmitsContent = true
+	switch {
+	case isEmpty(definition):
+		return &api.HitCount{Exact: true}, nil
+	case !definition.IsFiltered:
+		return x.countPushed(ctx, definition.Pushed)
+	}
+	sample, err := x.readSample(ctx, definition)
+	if err != nil || sample.HasEnded {
+		return &api.HitCount{Count: sample.MatchCount, Exact: true}, err
+	}
+	mayBeExact := store.IsPushedKeywordFilter(definition.Pushed, definition.Residual)
+	if sample.MatchCount == 0 && !mayBeExact { // An estimate of zero would pass for a search without results.
+		return nil, nil
+	}
+	superset, err := x.countPushed(ctx, definition.Pushed)
+	if superset != nil && superset.Exact && mayBeExact {
+		return superset, nil
+	}
+	if superset == nil || sample.MatchCount == 0 {
+		return nil, err
+	}
+	matchShare := float64(sample.MatchCount) / float64(sample.RowCount)
+	return &api.HitCount{Count: int64(math.Round(float64(superset.Count) * matchShare))}, nil
+}
+
+// readSample scans the first replies of definition.
+func (x *exchange) readSample(ctx context.Context, definition *stream.Definition) (sample iterator.Progress, err error) {
+	defer stream.RecoverPanic(&err)
+	x.call.Class = scheduler.ClassScan
+	reader, err := stream.NewReader(definition, &x.transport, iterator.Start{})
+	if err != nil {
+		return sample, err
+	}
+	replyRowCount := max(definition.Window, definition.Capabilities.MaxLimit) / max(definition.Capabilities.RowCost/2, 1)
+	for range config.MinScanRequests {
+		demand := iterator.Demand{MinRowCount: sample.RowCount + int64(max(replyRowCount, 1))}
+		for reader.CountMissingRows(demand) > 0 {
+			batch, err := reader.Next(ctx, demand)
+			if err != nil {
+				return sample, err
+			}
+			sample.AddBatch(batch)
+			x.Release(batch.ByteCount)
+			if !batch.IsPipelined && !batch.IsLast && batch.RowCount == 0 {
+				break
+			}
+		}
+		if sample.MatchCount >= native.GatewayPageSize {
+			break
+		}
+	}
+	return sample, nil
+}
+
+func (x *exchange) countPushed(ctx context.Context, pushed query.Filter) (*api.HitCount, error) {
+	counter, canCount := source.As[source.Counter](x.upstream.connector)
+	if !canCount {
+		return nil, nil
+	}
+	call := scheduler.Call{Caller: x.call.Caller, Class: scheduler.ClassBackground}
+	count, err := execute(ctx, &x.transport, call, func(ctx context.Context) (api.HitCount, error) {
+		return counter.CountRows(ctx, pushed)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &count, nil
+}

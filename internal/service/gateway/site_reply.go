@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// firstHeartbeatDelay bounds the time to the header of a reply. The node hedges a request whose header is late, which then
+	// says something about the link or this process, and nothing about a source.
+	firstHeartbeatDelay = 25 * time.Millisecond
+	// A site request leases siteLeaseBytes, and streamLeaseBytes for the goroutines and the parser of each stream.
+	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
+	// maxPooledFrameBytes bounds the buffers that are kept for later frames.
+	maxPooledFrameBytes = 256 << 10
+)
+
+var frameBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// siteReply is the reply to one site.Request.
+type siteReply struct {
+	gateway           *Gateway
+	request           *site.Request
+	ctx               context.Context //nolint:containedctx // A reply lives for one request.
+	cancel            context.CancelFunc
+	streams           []siteStream
+	filters           filterCache
+	maxMatchlessCount int
+	// relay sends the streams whose source is another gateway.
+	relay *site.Dispatcher
+	// waitingCount counts the frames that wait for the mutex. The last of them flushes.
+	waitingCount atomic.Int64
+
+	// mutex guards the remaining fields.
+	mutex     sync.Mutex
+	writer    http.ResponseWriter
+	heartbeat *time.Timer
+	openCount int
+	// hasFlushed is true if a frame has been sent since the last heartbeat.
+	hasFlushed, isClosed bool
+}
+
+// serveSite serves POST /_site.
+func (g *Gateway) serveSite(writer http.ResponseWriter, httpRequest *http.Request) {
+	err := g.replyToSite(writer, new(*httpRequest)) // The body is replaced, and net/http inspects the original.
+	switch {
+	case err == nil:
+	case httpRequest.Context().Err() != nil:
+		panic(http.ErrAbortHandler) // net/http also cancels a request whose body has timed out, and its client is still waiting.
+	default:
+		problem, _ := g.convertError("", err)
+		writeGatewayProblem(writer, problem)
+	}
+}
+
+// replyToSite writes a reply, or returns an error before it has written anything.
+func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Request) error {
+	releaseBody, err := g.bodyBudget.reserveBody(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer releaseBody()
+	body, err := readBody(writer, httpRequest)
+	if err != nil {
+		return err
+	}
+	request, err := site.DecodeRequest(body)
+	if err != nil {
+		return api.NewProblem(api.CodeInvalidRequest, "%v", err)
+	}
+	g.metrics.siteRequests.Inc()
+	host, _, _ := net.SplitHostPort(httpRequest.RemoteAddr)
+	callerID := host + " " + strconv.FormatUint(request.CallerHash, 36)
+	class, overheadBytes, rowBytes := estimateLease(request)
+	lease, err := g.limiter.Admit(httpRequest.Context(), callerID, class, overheadBytes+rowBytes)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	reply := &siteReply{gateway: g, request: request, writer: writer, openCount: len(request.Streams)}
+	reply.ctx, reply.cancel = context.WithCancel(httpRequest.Context())
+	defer reply.cancel()
+	writer.Header().Set("Content-Type", native.SiteMediaType)
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
+	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))
+	return nil
+}
+
+// estimateLease returns the class of request, and its memory without and for its first rows.
+func estimateLease(request *site.Request) (class limiter.Class, overheadBytes, rowBytes int64) {
+	for index := range request.Streams {
+		asked := &request.Streams[index]
+		rowCount := min(max(asked.Demand.MinRowCount, 0), native.GatewayPageSize)
+		if asked.Class != scheduler.ClassPage { // Such a stream holds few of the rows that it reads, and those only briefly.
+			class, rowCount = limiter.Bulk, rowCount/4
+		}
+		rowBytes += rowCount * expectedRowBytes
+	}
+	return class, siteLeaseBytes + int64(len(request.Streams))*streamLeaseBytes, rowBytes
+}
+
+// serveStreams runs the streams side by side, and returns once all have ended.
+func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
+	settings, request := r.gateway.settings, r.request
+	r.maxMatchlessCount = settings.MaxScanRequests
+	r.relay = site.NewDispatcher(r.ctx, site.Options{CallerID: callerID, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger})
+	r.streams = make([]siteStream, len(request.Streams))
+	contexts := make([]context.Context, len(r.streams))
+	for index := range r.streams {
+		asked, current := &request.Streams[index], &r.streams[index]
+		*current = siteStream{
+			reply: r, index: index, asked: asked, upstream: r.gateway.upstreamByName[asked.SourceName], format: asked.StreamFormat,
+		}
+		current.transport = transport{usage: usage, maxRetainedBytes: asked.MaxRetainedBytes, call: scheduler.Call{
+			Caller: callerID, Class: asked.Class, AllowIncomplete: request.AllowIncomplete, HasTimedOut: asked.HasTimedOut,
+		}}
+		if current.upstream != nil {
+			current.policy = current.upstream.policy
+		}
+		contexts[index] = r.ctx
+		if request.Timeout > 0 && request.Timeout < settings.SourceTimeout {
+			current.progress = &progress{}
+			contexts[index], current.cancel = context.WithCancelCause(r.ctx)
+		}
+	}
+	r.mutex.Lock()
+	r.heartbeat = time.AfterFunc(firstHeartbeatDelay, r.sendHeartbeat)
+	r.mutex.Unlock()
+	defer r.close()
+	var running sync.WaitGroup
+	for index := 1; index < len(r.streams); index++ {
+		running.Go(func() { r.streams[index].serve(contexts[index]) })
+	}
+	r.streams[0].serve(contexts[0])
+	running.Wait()
+}
+
+// close returns the writer to net/http.
+func (r *siteReply) close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = true
+	r.heartbeat.Stop()
+}
+
+var errNodeGone = errors.New("the node does not read the reply")
+
+// writeFrame sends frame. It is safe for concurrent use.
+func (r *siteReply) writeFrame(frame *site.Frame) error {
+	buffer := frameBufferPool.Get().(*[]byte)
+	*buffer = site.AppendFrame((*buffer)[:0], frame, r.request.AcceptsCompression)
+	if cap(*buffer) <= maxPooledFrameBytes {
+		defer frameBufferPool.Put(buffer)
+	}
+	r.waitingCount.Add(1)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if frame.End != nil {
+		r.openCount--
+	}
+	// The end of the handler flushes the last frame, together with the end of the body.
+	return r.write(*buffer, r.waitingCount.Add(-1) == 0 && r.openCount > 0)
+}
+
+// write requires the mutex.
+func (r *siteReply) write(encoded []byte, shouldFlush bool) error {
+	_, err := timedWriter{r.writer}.Write(encoded)
+	if err == nil && shouldFlush {
+		err, r.hasFlushed = http.NewResponseController(r.writer).Flush(), true
+	}
+	if err != nil {
+		r.cancel()
+		return errNodeGone
+	}
+	return nil
+}
+
+// sendHeartbeat shows the node that this process is alive, and fails the streams whose sources have been silent for the
+// node's timeout.
+func (r *siteReply) sendHeartbeat() {
+	const interval = site.HeartbeatInterval / 2
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return
+	}
+	defer r.heartbeat.Reset(interval)
+	if r.hasFlushed {
+		r.hasFlushed = false
+	} else {
+		_ = r.write(site.AppendFrame(nil, &site.Frame{}, false), true) // It has cancelled the streams.
+	}
+	for index := range r.streams {
+		current := &r.streams[index]
+		if current.progress == nil {
+			return
+		}
+		if current.silence += interval; !current.progress.checkSilence() {
+			current.silence = 0
+		} else if current.silence > r.request.Timeout {
+			current.cancel(source.Errorf(api.SourceTimeout, "the source was silent for %v, the engine's source_timeout", r.request.Timeout))
+		}
+	}
+}
+
+// refuseEarlierProtocol answers the search requests of earlier releases.
+func refuseEarlierProtocol(writer http.ResponseWriter, _ *http.Request) {
+	writeProblem(writer, api.NewProblem(api.CodeInvalidRequest,
+		"the request has a protocol version before %d: %v; upgrade the node", site.Version, site.ErrVersion))
+}

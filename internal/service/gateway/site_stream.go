@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+const (
+	// maxStreamBytes bounds the matches of one stream in one reply, give or take a batch.
+	maxStreamBytes = 4 << 20
+	// relayLinger gathers the streams of a gateway behind this one into one request.
+	relayLinger = time.Millisecond
+)
+
+// siteStream serves one site.Stream. Where it ends depends only on the request and on the source's replies.
+type siteStream struct {
+	transport
+	reply    *siteReply
+	index    int
+	asked    *site.Stream
+	upstream *upstream
+	// cancel ends the reads of the stream with a cause.
+	cancel context.CancelCauseFunc
+	// silence is the time for which the heartbeat has found the source silent.
+	silence time.Duration
+
+	definition *stream.Definition
+	start      iterator.Start
+	wrapping   iterator.Wrapping
+	isWrapped  bool
+	// format is that of the request, or else of the first batch.
+	format          source.StreamFormat
+	isFormatChecked bool
+
+	reader site.BatchSource
+	sent   iterator.Progress
+	// matchlessCount counts the round trips to the source without a match, and byteCount the matches.
+	replyCount, maxReplyCount, matchlessCount, byteCount int
+	// lacksHint is true if the last checkpoint has lost the progress of a search, which must then end in this reply.
+	lacksHint bool
+	hasEnded  bool
+}
+
+// serve sends the frames of the stream, the last of which has its End.
+func (s *siteStream) serve(ctx context.Context) {
+	startTime, code := time.Now(), "ok"
+	end := &site.StreamEnd{}
+	if err := s.sendBatches(ctx); err != nil && s.reply.ctx.Err() != nil {
+		code = "canceled"
+	} else if err != nil {
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		failure := s.reply.gateway.reportFailure(s.asked.SourceName, err)
+		code, end.Failure = string(failure.Code), &site.Failure{
+			Code: failure.Code, Detail: failure.Detail, RetryAfter: failure.RetryAfter,
+			IsAuthenticationFailure: failure.IsAuthenticationFailure,
+		}
+	}
+	if s.upstream != nil {
+		s.upstream.metrics.recordStream(&s.sent)
+		s.upstream.metrics.recordRequest(code, time.Since(startTime))
+	}
+	if !s.hasEnded {
+		_ = s.reply.writeFrame(&site.Frame{StreamIndex: s.index, End: end}) // The node has gone.
+	}
+}
+
+func (s *siteStream) sendBatches(ctx context.Context) (err error) {
+	defer stream.RecoverPanic(&err)
+	if s.upstream == nil {
+		return source.Errorf(api.SourceReconfigured, "no source is named %.64q; check the path of url", s.asked.SourceName)
+	}
+	request := s.reply.request
+	if err := s.define(&request.Filters[s.asked.FilterIndex], &s.reply.filters); err != nil {
+		return err
+	}
+	if s.definition.FormatPin == nil || s.format != 0 && s.format&innerFormatFlag == 0 { // No reply can change the result.
+		if err := s.checkStreamFormat(true); err != nil {
+			return err
+		}
+	}
+	if isEmpty(s.definition) {
+		return s.sendBatch(&iterator.Batch{IsLast: true, Resumer: iterator.Checkpoints{}})
+	}
+	if err := s.openReader(); err != nil {
+		return err
+	}
+	return s.serveDemand(ctx, s.asked.Demand)
+}
+
+func (s *siteStream) openReader() (err error) {
+	switch {
+	case site.FindMember(s.upstream.connector) != nil:
+		if s.reply.request.NeedsScopes {
+			s.definition.ScopeLog = &source.ScopeLog{}
+		}
+		s.definition.MaxContinuationBytes = s.asked.MaxContinuationBytes
+		s.reader = s.reply.relay.NewReader(site.ReaderOptions{
+			Definition: s.definition, Start: s.start, Account: &s.transport, Policy: s.policy, Class: s.asked.Class,
+			HasTimedOut: s.asked.HasTimedOut, Locators: s.asked.Locators, Overlays: s.asked.Overlays,
+		})
+	case len(s.asked.Locators) > 0:
+		s.reader = &locatorReader{definition: s.definition, transport: &s.transport, locators: s.asked.Locators}
+	default:
+		s.reader, err = stream.NewReader(s.definition, &s.transport, s.start)
+	}
+	return err
+}
+
+// serveDemand sends batches until demand is served, or the stream has had its share of one reply.
+func (s *siteStream) serveDemand(ctx context.Context, demand iterator.Demand) error {
+	for s.sent.CountMissingRows(&demand) > 0 && !s.hasReachedLimit() {
+		batch, err := s.reader.Next(ctx, demand)
+		if err != nil {
+			return cmp.Or(s.checkStreamFormat(false), err) // A changed format explains the failure.
+		}
+		if batch == nil {
+			return nil
+		}
+		if err := s.checkStreamFormat(true); err != nil {
+			return err
+		}
+		if err := s.sendBatch(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *siteStream) hasReachedLimit() bool {
+	maxBytes := s.LimitRetainedBytes(maxStreamBytes)
+	isAtLimit := s.replyCount >= s.maxReplyCount || s.matchlessCount >= s.reply.maxMatchlessCount || s.byteCount >= maxBytes
+	return isAtLimit && !s.lacksHint
+}
+
+func (s *siteStream) sendBatch(batch *iterator.Batch) error {
+	defer s.Release(batch.ByteCount)
+	frame := s.reply.request.NewBatchFrame(s.index, batch)
+	frame.StreamFormat, frame.Batch.ByteCount = s.format, 0
+	// The node's entry may have been printed before the source lost its ranges, or by a release without the declaration.
+	frame.Batch.IsUnverified = batch.IsUnverified || s.upstream.capabilities.IsUnverified ||
+		s.asked.UsesContract && s.definition.Class == iterator.ClassUnordered && s.isWrapped
+	for index := range frame.Checkpoints {
+		var hasHint bool
+		frame.Checkpoints[index].Continuation, hasHint = s.wrap(frame.Checkpoints[index].Continuation)
+		s.lacksHint = !hasHint && (batch.IsStalled || batch.IsSearching)
+	}
+	if s.reply.request.NeedsScopes && (s.replyCount == 0 || s.definition.ScopeLog != nil) {
+		frame.Scopes = s.listScopes()
+	}
+	s.countBatch(batch)
+	if s.sent.HasEnded || s.sent.CountMissingRows(&s.asked.Demand) == 0 || s.hasReachedLimit() {
+		frame.End, s.hasEnded = &site.StreamEnd{}, true
+	}
+	return s.reply.writeFrame(frame)
+}
+
+func (s *siteStream) countBatch(batch *iterator.Batch) {
+	s.sent.AddBatch(batch)
+	s.replyCount++
+	if batch.IsMatchlessRoundTrip() {
+		s.matchlessCount++
+	}
+	for index := range batch.Matches {
+		s.byteCount += len(batch.Matches[index].Fields) + stream.MatchOverheadBytes
+	}
+}
+
+// listScopes returns the scopes in which s has read its source. It is empty if a gateway behind this one states none.
+func (s *siteStream) listScopes() []string {
+	if s.definition.ScopeLog != nil {
+		return s.definition.ScopeLog.ListScopes()
+	}
+	if describer, canDescribe := source.As[source.ScopeDescriber](s.upstream.connector); canDescribe {
+		return []string{describer.DescribeScope()}
+	}
+	return nil
+}

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,12 +10,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-func TestEarlierGatewayGetsNoSequencePattern(t *testing.T) {
-	for _, markerPageSize := range []int{0, 100} {
-		connector := newTestConnector(withGateway, func(c *source.Capabilities) { c.MarkerPageSize = markerPageSize })
-		pushed := buildPlan(t, `"4111 1111 1111 1111"`, api.OrderInterleave, connector).Define(0, connector).Pushed
-		assert.Equal(t, markerPageSize > 0, strings.Contains(string(pushed.AppendJSON(nil)), `"sequence"`))
-	}
+func TestGatewayGetsTheSequencePattern(t *testing.T) {
+	connector := newTestConnector(withGateway)
+	pushed := buildPlan(t, `"4111 1111 1111 1111"`, api.OrderInterleave, connector).Define(0, connector).Pushed
+	assert.Contains(t, string(pushed.AppendJSON(nil)), `"sequence"`)
 }
 
 func TestStoredKeywordWalkKeepsItsKeyRules(t *testing.T) {

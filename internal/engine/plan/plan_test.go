@@ -68,11 +68,10 @@ func withPageSize(rowCount int) option {
 func withSorting(c *source.Capabilities)          { c.Sortable = true }
 func withFixedPageSize(c *source.Capabilities)    { c.FixedPageSize = true }
 func withOpaqueRowCursors(c *source.Capabilities) { c.OpaqueRowCursors = true }
-func withProgressMarkers(c *source.Capabilities)  { c.ProgressMarkers = true }
+func withWholeFilter(c *source.Capabilities)      { c.AppliesWholeFilter = true }
 
 func withGateway(c *source.Capabilities) {
 	c.CursorType = source.CursorKeyset
-	c.ProgressMarkers = true
 	c.AppliesWholeFilter = true
 	c.PrefersRanges = true
 }
@@ -116,7 +115,7 @@ func TestBuildListsMethodsBestFirst(t *testing.T) {
 		"sorting and range":     {interleave, newTestConnector(withSorting, withTimeRange), []string{"seekable oldest key=time", unordered}},
 		"inexact range":         {interleave, newTestConnector(withSorting, withPushdown("time", query.PushdownInexact)), []string{"seekable oldest key=time", unordered}},
 		"range is rejected":     {interleave, rejectingConnector{newTestConnector(withSorting, withTimeRange)}, []string{unordered}},
-		"gateway":               {interleave, newTestConnector(withSorting, withTimeRange, withProgressMarkers), []string{unordered}},
+		"gateway":               {interleave, newTestConnector(withSorting, withTimeRange, withWholeFilter), []string{"seekable oldest key=time", unordered}},
 		"ordered by id":         {interleave, newTestConnector(withOrdering("id")), []string{"ordered source", unordered}},
 		"ordered by keyword":    {interleave, newTestConnector(withOrdering("tag"), withPushdown("tag", query.PushdownExact)), []string{"ordered source", unordered}},
 		"ordered by number":     {interleave, newTestConnector(withOrdering("number")), []string{"ordered source key=number", unordered}},
@@ -156,7 +155,7 @@ func TestBuildSizesWindowAndCursor(t *testing.T) {
 		"a fixed page is a window":        {newTestConnector(withFixedPageSize), 100, 24},
 		"a keyset reads no row again":     {newTestConnector(withKeyset), 100, 24},
 		"a range returns ties again":      {newTestConnector(withSorting, withTimeRange), 93, 0},
-		"a marker stands for many rows":   {newTestConnector(withProgressMarkers), 16, 24},
+		"a gateway changes no window":     {newTestConnector(withWholeFilter), 99, 24},
 	} {
 		planned := buildPlan(t, "*", api.OrderInterleave, test.connector).Sources[0]
 		assert.Equal(t, test.expectedWindow, planned.Window, name)

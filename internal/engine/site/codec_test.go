@@ -1,7 +1,6 @@
 package site
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"fmt"
@@ -19,31 +18,36 @@ import (
 
 func newTestRequest() *Request {
 	start := iterator.Start{Continuation: iterator.Continuation{Position: "\x01\xff", Hint: "h"}}
-	return &Request{CallerID: "dana", Filters: []string{"null"}, Streams: []Stream{
-		{SourceName: "mail", Order: source.OrderNewest, Start: start, Demands: []iterator.Demand{{MinRowCount: 51}}},
-		{SourceName: "tickets", Locators: []string{"7"}},
+	method := iterator.Method{Order: source.OrderNewest}
+	return &Request{CallerHash: 7, Filters: []Filter{{JSON: "null"}}, Streams: []Stream{
+		{SourceName: "mail", Method: method, Start: start, Demand: iterator.Demand{MinRowCount: 51}},
+		{SourceName: "tickets", Method: method, Locators: []string{"7"}},
 	}}
 }
 
+// everyRow is a Resumer with a checkpoint after each row, whose Position is the number of the rows before it.
+type everyRow struct{ firstIndex int }
+
+func (r everyRow) GetContinuation(rowCount int) (iterator.Checkpoint, bool) {
+	continuation := iterator.Continuation{Position: strconv.Itoa(r.firstIndex + rowCount)}
+	return iterator.Checkpoint{RowCount: rowCount, Continuation: continuation}, rowCount > 0
+}
+
 // newTestBatch returns a batch of 100 rows with matches at matchIndexes.
-func newTestBatch(t testing.TB, matchIndexes ...int) *iterator.Batch {
-	reply := &iterator.Reply{NextCursor: source.NewCursor("end"), UnreadRows: []iterator.UnreadRow{{Index: 50, Reason: 1}}}
-	for index := range 100 {
-		reply.Rows = append(reply.Rows, iterator.ScannedRow{Key: NewKey(int64(index)), Cursor: strconv.Itoa(index)})
-	}
+func newTestBatch(matchIndexes ...int) *iterator.Batch {
+	batch := &iterator.Batch{RowCount: 100, UnreadRows: []iterator.UnreadRow{{Index: 50, Reason: 1}}, Resumer: everyRow{}}
 	for _, index := range matchIndexes {
-		reply.Matches = append(reply.Matches, iterator.Match{Index: index, Key: reply.Rows[index].Key, Fields: []byte(`{"text":"Zürich"}`)})
+		batch.Matches = append(batch.Matches, iterator.Match{Index: index, Fields: []byte(`{"text":"Zürich"}`)})
 	}
-	opened, err := iterator.NewKeysetIterator(iterator.Start{}, 100)
-	require.NoError(t, err)
-	opened.PlanReads(iterator.Demand{MinRowCount: 100})
-	batch, err := opened.AcceptReply(reply)
-	require.NoError(t, err)
 	return batch
 }
 
+func encodeTestFrame(matchIndexes ...int) []byte {
+	return AppendFrame(nil, newTestRequest().NewBatchFrame(0, newTestBatch(matchIndexes...)), true)
+}
+
 func readTestFrame(encoded []byte) (*Frame, error) {
-	return ReadFrame(bufio.NewReader(bytes.NewReader(encoded)), 2, 1<<20)
+	return (&FrameReader{Request: newTestRequest(), Body: bytes.NewReader(encoded)}).ReadFrame()
 }
 
 func TestRequestKeepsItsValuesAndRefusesAnotherVersion(t *testing.T) {
@@ -62,14 +66,14 @@ func TestVersionChangesWithTheLayout(t *testing.T) {
 		Frame   Frame
 	}]())
 	require.NoError(t, err)
-	require.Equal(t, "1 c77ba1f103a3d435", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
+	require.Equal(t, "3 HASH", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
 		"if a release has this version, raise it; then store the new hash")
 }
 
 func TestBatchFromAGatewayResumesWithoutPassingOrRepeatingAMatch(t *testing.T) {
 	matchIndexes := []int{0, 1, 9, 70}
-	local := newTestBatch(t, matchIndexes...)
-	frame, err := readTestFrame(AppendFrame(nil, NewBatchFrame(1, local)))
+	local := newTestBatch(matchIndexes...)
+	frame, err := readTestFrame(encodeTestFrame(matchIndexes...))
 	require.NoError(t, err)
 	require.Equal(t, local.Matches, frame.Batch.Matches)
 	require.Equal(t, local.UnreadRows, frame.Batch.UnreadRows)
@@ -86,23 +90,37 @@ func TestBatchFromAGatewayResumesWithoutPassingOrRepeatingAMatch(t *testing.T) {
 	}
 }
 
+func TestLargeFrameIsCompressed(t *testing.T) {
+	var matchIndexes []int
+	for index := range 100 {
+		matchIndexes = append(matchIndexes, index)
+	}
+	encoded := encodeTestFrame(matchIndexes...)
+	require.Less(t, len(encoded), 100*len(`{"text":"Zürich"}`))
+	frame, err := readTestFrame(encoded)
+	require.NoError(t, err)
+	require.Equal(t, newTestBatch(matchIndexes...).Matches, frame.Batch.Matches)
+}
+
 func TestReadFrameRejectsWhatTheMergeCannotUse(t *testing.T) {
 	for name, damage := range map[string]func(*Frame){
 		"unknown stream":     func(frame *Frame) { frame.StreamIndex = 2 },
 		"match out of range": func(frame *Frame) { frame.Batch.RowCount = 9 },
-		"keys out of order":  func(frame *Frame) { frame.Batch.Matches[1].Key = iterator.Key{} },
 		"no checkpoint":      func(frame *Frame) { frame.Checkpoints = frame.Checkpoints[1:] },
+		"unknown reason":     func(frame *Frame) { frame.Batch.UnreadRows[0].Reason = 200 },
+		"text after fields":  func(frame *Frame) { frame.Batch.Matches[0].Fields = []byte(`{},"source":"other"`) },
+		"no fields":          func(frame *Frame) { frame.Batch.Matches[0].Fields = nil },
+		"unknown failure":    func(frame *Frame) { frame.End = &StreamEnd{Failure: &Failure{Code: "forbidden"}} },
 	} {
-		frame := NewBatchFrame(0, newTestBatch(t, 3, 9))
+		frame := newTestRequest().NewBatchFrame(0, newTestBatch(3, 9))
 		damage(frame)
-		_, err := readTestFrame(AppendFrame(nil, frame))
-		require.Error(t, err, name)
+		_, err := readTestFrame(AppendFrame(nil, frame, false))
+		require.ErrorIs(t, err, ErrMalformed, name)
 	}
-	encoded := AppendFrame(nil, NewBatchFrame(0, newTestBatch(t, 3)))
+	encoded := encodeTestFrame(3)
 	for length := 1; length < len(encoded); length++ {
 		_, err := readTestFrame(encoded[:length])
-		require.Error(t, err)
-		require.NotErrorIs(t, err, io.EOF, "a reply that is cut after %d bytes must not seem to end there", length)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF, "a reply that is cut after %d bytes must not seem to end there", length)
 	}
 }
 
@@ -118,9 +136,9 @@ func FuzzDecodeRequest(f *testing.F) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(AppendFrame(nil, NewBatchFrame(0, newTestBatch(f, 3, 40))))
+	f.Add(encodeTestFrame(3, 40))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if frame, err := readTestFrame(encoded); err == nil && frame.Batch != nil {
+		if frame, err := readTestFrame(encoded); err == nil && frame.Batch != nil && frame.StreamIndex == 0 {
 			for _, match := range frame.Batch.Matches {
 				checkpoint, _ := frame.Batch.Resumer.GetContinuation(match.Index + 1)
 				require.Equal(t, match.Index+1, checkpoint.RowCount)

@@ -77,9 +77,6 @@ func formatRow(index int) string {
 
 func (c *fakeConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	c.requestCount.Add(1)
-	if request.ReplyScopes != nil {
-		*request.ReplyScopes = []string{"every row"}
-	}
 	if err := request.ReportStreamFormat(fakeStreamFormat); err != nil {
 		return source.Cursor{}, err
 	}
@@ -98,7 +95,7 @@ func (c *fakeConnector) FetchPage(ctx context.Context, request source.PageReques
 		}
 	}
 	if request.Limit == 0 {
-		*request.IsRecovering = true
+		*request.IsUnverified = true
 	}
 	return source.NewCursor(request.Cursor.Value + "\xff"), nil
 }

@@ -83,7 +83,7 @@ func TestHopCarriesEveryField(t *testing.T) {
 	for field := range reflect.TypeFor[source.Row]().Fields() {
 		names = append(names, field.Name)
 	}
-	assert.Equal(t, []string{"ReplyStreamFormat", "ReplyScopes", "Memory", "IsRecovering", "IsUnverified", "Record", "Cursor", "Locator", "Excluded", "IsMatch", "OmittedBytes", "MayRepeat"}, names)
+	assert.Equal(t, []string{"ReplyStreamFormat", "Memory", "IsUnverified", "Record", "Cursor", "Locator", "Excluded", "IsMatch", "OmittedBytes", "MayRepeat"}, names)
 }
 
 func TestOptionalInterfacesCrossTheHop(t *testing.T) {
@@ -97,10 +97,10 @@ func TestOptionalInterfacesCrossTheHop(t *testing.T) {
 
 func assertOptionalInterfaces(ctx context.Context, t *testing.T, client *Source) {
 	t.Helper()
-	var isRecovering bool
-	_, err := client.FetchPage(ctx, source.PageRequest{IsRecovering: &isRecovering}, nil)
+	var isUnverified bool
+	_, err := client.FetchPage(ctx, source.PageRequest{IsUnverified: &isUnverified}, nil)
 	require.NoError(t, err)
-	assert.True(t, isRecovering)
+	assert.True(t, isUnverified)
 
 	hits, err := client.CountRows(ctx, query.Filter{Kind: query.KindOr, Children: []query.Filter{zebraFilter, zebraFilter}})
 	require.NoError(t, err)

@@ -25,13 +25,3 @@ func TestStreamFormatCrossesTheHop(t *testing.T) {
 	request.StreamFormat = fakeStreamFormat + 1
 	require.ErrorContains(t, execute(t.Context(), client, fetchPage), string(api.SourceReconfigured))
 }
-
-func TestReplyScopesCrossTheHop(t *testing.T) {
-	client := startFleet(t, 2, oneSlot)[1].source
-	var scopes []string
-	require.NoError(t, execute(t.Context(), client, func(ctx context.Context) error {
-		_, err := client.FetchPage(ctx, source.PageRequest{Limit: 1, ReplyScopes: &scopes}, func(*source.Row) error { return nil })
-		return err
-	}))
-	assert.Equal(t, []string{"every row"}, scopes)
-}

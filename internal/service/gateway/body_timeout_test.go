@@ -15,6 +15,6 @@ func TestTimeoutOfABodyClosesTheConnection(t *testing.T) {
 	remote, response := startGateway(t, "", serveCases(t)), httptest.NewRecorder()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // net/http cancels a request when a read fails.
-	request := httptest.NewRequestWithContext(ctx, http.MethodPost, remote.url+"/cases/search", iotest.ErrReader(os.ErrDeadlineExceeded))
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, remote.url+"/_site", iotest.ErrReader(os.ErrDeadlineExceeded))
 	assert.PanicsWithValue(t, http.ErrAbortHandler, func() { remote.ServeHTTP(response, request) })
 }

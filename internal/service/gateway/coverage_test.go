@@ -35,11 +35,11 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat HasTimeInEveryRow",
 		},
 		reflect.TypeFor[source.PageRequest](): {
-			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules HashesMarkerIDs MaxCursorBytes IsRecovering IsUnverified " +
-				"UsesContract ReadsSequentially StreamFormat MethodRule ReplyStreamFormat ReplyScopes MarkerPageSize MaxFileMemoryBytes MaxFileBytes MaxTextBytes",
+			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules IsUnverified " +
+				"UsesContract ReadsSequentially StreamFormat ReplyStreamFormat MaxFileMemoryBytes MaxFileBytes MaxTextBytes",
 			local: "Memory RetainedFields MaxHintBytes",
 		},
-		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator Excluded MayRepeat", local: "IsMatch OmittedBytes"},
+		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount UIDValidity", local: "IsRequestInFlight Resume"},
 		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},
@@ -72,6 +72,6 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 	}
 	coverage{
 		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber ScopeFetcher ValueLister",
-		local:   "Warmer AccountHolder ConnectionLimiter Diagnoser MemoryAccount Monitor DatasetNamer CursorShortener PushdownExplainer",
+		local:   "Warmer AccountHolder ConnectionLimiter Diagnoser MemoryAccount Monitor DatasetNamer CursorShortener PushdownExplainer ReadObserver",
 	}.check(t, "package source", names)
 }

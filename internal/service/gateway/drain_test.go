@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -67,14 +68,16 @@ func TestDrainFinishesAReplyThatExceedsTheSourceTimeout(t *testing.T) {
 		go func() { result <- opened.Serve(ctx, listener) }()
 
 		transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) { return clientEnd, nil }}
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/a/search/v2", strings.NewReader(`{"limit":1}`))
+		body := encodeSiteRequest("a", 1, nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/_site", strings.NewReader(body))
 		require.NoError(t, err)
 		response, err := transport.RoundTrip(request)
 		require.NoError(t, err)
 		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		assert.JSONEq(t, `{"rows":[],"next_cursor":null}`, string(body))
+		frames := readFrames(t, body, response.Body)
+		last := frames[len(frames)-1]
+		assert.Equal(t, &site.StreamEnd{}, last.End)
+		assert.True(t, last.Batch.IsLast)
 		assert.NoError(t, <-result)
 	})
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -22,7 +23,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
@@ -132,6 +135,34 @@ func startGateway(t testing.TB, keys, entry string) *runningGateway {
 	// No idle connection is left for the drain to wait for.
 	running.entry = string(encoded) + "warm_connections: 0\n"
 	return running
+}
+
+// encodeSiteRequest returns the body of a request for the first rowCount rows of a source, after edit has changed it.
+func encodeSiteRequest(sourceName string, rowCount int64, edit func(*site.Request)) string {
+	request := &site.Request{Filters: []site.Filter{{}}, Streams: []site.Stream{{
+		SourceName: sourceName, Method: iterator.Method{Order: source.OrderSource}, Demand: iterator.Demand{MinRowCount: rowCount},
+	}}}
+	if edit != nil {
+		edit(request)
+	}
+	return string(site.AppendRequest(nil, request))
+}
+
+// readFrames returns the frames of the reply to requestBody, without the heartbeats.
+func readFrames(t testing.TB, requestBody string, reply io.Reader) (frames []*site.Frame) {
+	t.Helper()
+	request, err := site.DecodeRequest([]byte(requestBody))
+	require.NoError(t, err)
+	for reader := (site.FrameReader{Request: request, Body: reply}); ; {
+		frame, err := reader.ReadFrame()
+		if errors.Is(err, io.EOF) {
+			return frames
+		}
+		require.NoError(t, err)
+		if frame.Batch != nil || frame.End != nil {
+			frames = append(frames, frame)
+		}
+	}
 }
 
 func openConnector(t testing.TB, entry string) source.Connector {

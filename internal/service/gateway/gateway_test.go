@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
@@ -114,25 +116,21 @@ func TestSparsePageMovesAHundredthOfTheBytes(t *testing.T) {
 	assert.Greater(t, directLink.WrittenBytes.Load(), 100*remote.link.WrittenBytes.Load())
 }
 
-func TestMarkersRevealOnlyAHashAndOnlyOnRequest(t *testing.T) {
-	remote := startGateway(t, "", serveLocalSource(t, newSimulator(t, federation.Settings{}), mailFields))
-	connector := openConnector(t, remote.entry)
-	request := conformance.NewRequest(t, connector, "unicorn")
-	request.Limit = 10
-	markerCount := 0
-	_, err := connector.FetchPage(t.Context(), request, func(row *source.Row) error {
-		markerCount++
-		assert.True(t, row.Excluded)
-		assert.Regexp(t, `^\{"id":"~[0-9a-z]+"\}$`, string(row.JSON))
-		return nil
+func TestRowsThatDoNotMatchStayAtTheSite(t *testing.T) {
+	var lines strings.Builder
+	for index := range 100 {
+		fmt.Fprintf(&lines, `{"id":"secret-%d","text":"secret"}`+"\n", index)
+	}
+	settings := federation.Settings{"records_file": writeFile(t, "rows.jsonl", lines.String()), "fields": map[string]string{"text": "text"}}
+	remote := startGateway(t, "", serveLocalSource(t, newSimulator(t, settings), mailFields))
+	body := encodeSiteRequest("mail", 50, func(request *site.Request) {
+		request.Filters[0].JSON = `{"field":"text","op":"match","value":"unicorn"}`
 	})
-	require.NoError(t, err)
-	assert.Equal(t, 10, markerCount)
-
-	rows, next, err := conformance.FetchRows(t.Context(), openConnector(t, strings.Replace(removeDescription(remote.entry), "type: gateway", "type: native", 1)), request)
-	require.NoError(t, err)
-	assert.Empty(t, rows)
-	assert.True(t, next.Valid)
+	reply := sendRequest(remote, http.MethodPost, "http://localhost/_site", body, "").Body
+	assert.NotContains(t, reply.String(), "secret")
+	batch := readFrames(t, body, reply)[0].Batch
+	assert.GreaterOrEqual(t, batch.RowCount, 50)
+	assert.Empty(t, batch.Matches)
 }
 
 func TestFailuresKeepTheirCode(t *testing.T) {

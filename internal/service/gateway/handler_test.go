@@ -19,6 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
@@ -78,9 +80,9 @@ func TestBearerTokens(t *testing.T) {
 		"": http.StatusUnauthorized, "Bearer ": http.StatusUnauthorized, "Basic " + testToken: http.StatusUnauthorized,
 		"Bearer " + testToken[1:]: http.StatusUnauthorized, "Bearer # rotated yearly": http.StatusUnauthorized,
 	} {
-		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/mail/search", `{"limit":1}`, authorization).Code, authorization)
+		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/_site", encodeSiteRequest("mail", 1, nil), authorization).Code, authorization)
 		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/mail/count", `{}`, authorization).Code, authorization)
-		for _, endpoint := range []string{"search/v2", "record", "content", "describe"} {
+		for _, endpoint := range []string{"search", "search/v2", "values", "record", "content", "describe"} {
 			status := sendRequest(opened, http.MethodPost, "/mail/"+endpoint, `{"limit":1}`, authorization).Code
 			assert.Equal(t, expected == http.StatusUnauthorized, status == http.StatusUnauthorized, "%s, %s", endpoint, authorization)
 		}
@@ -111,23 +113,33 @@ func TestBadRequestsAreNamedWithoutTheirContent(t *testing.T) {
 	})
 	opened, err := loadGateway(t, "", serveLocalSource(t, malformed, mailFields), &log)
 	require.NoError(t, err)
+	editStream := func(edit func(*site.Stream)) string {
+		return encodeSiteRequest("mail", 1, func(request *site.Request) { edit(&request.Streams[0]) })
+	}
+	valid, malformedStart := encodeSiteRequest("mail", 1, nil), iterator.Continuation{Position: "\x04secret"}
+	undeclaredField := func(request *site.Request) { request.Filters[0].JSON = `{"field":"to","op":"eq","value":"secret"}` }
 	for _, test := range []struct {
 		target, body string
 		status       int
 		detail       string
 	}{
-		{"localhost/mail", `{"limit":1}`, http.StatusBadGateway, "invalid_response"},
-		{"localhost/mail", `secret`, http.StatusBadRequest, "not a JSON object"},
-		{"localhost/mail", `{"limit":0}`, http.StatusBadRequest, "limit is 0"},
-		{"localhost/mail", `{"limit":1,"order":"up"}`, http.StatusBadRequest, "order is"},
-		{"localhost/mail", `{"limit":1,"order":"newest"}`, http.StatusConflict, "not sortable"},
-		{"localhost/mail", `{"limit":1,"cursor":"secret"}`, http.StatusConflict, "cursor is malformed"},
-		{"localhost/mail", `{"limit":1,"filter":{"field":"to","op":"eq","value":"secret"}}`, http.StatusConflict, "not declared"},
-		{"localhost/mail", strings.Repeat(" ", 8<<20+1), http.StatusRequestEntityTooLarge, "exceeds"},
-		{"localhost/tickets", `{"limit":1}`, http.StatusNotFound, "no source is named"},
-		{"site.example/mail", `{"limit":1}`, http.StatusForbidden, "Host header"},
+		{"localhost/_site", valid, http.StatusOK, "invalid_response"},
+		{"localhost/_site", "secret", http.StatusBadRequest, "protocol version 115, expected 3"},
+		{"localhost/_site", valid[:1] + "secret", http.StatusBadRequest, "malformed"},
+		{"localhost/_site", editStream(func(s *site.Stream) { s.Window = -1 }), http.StatusBadRequest, "negative"},
+		{"localhost/_site", editStream(func(s *site.Stream) { s.Method.Order = "secret" }), http.StatusBadRequest, "order is"},
+		{"localhost/_site", editStream(func(s *site.Stream) { s.Method.Order = "newest" }), http.StatusOK, "not sortable"},
+		{"localhost/_site", editStream(func(s *site.Stream) { s.Start.Continuation = malformedStart }), http.StatusOK, "cursor is malformed"},
+		{"localhost/_site", encodeSiteRequest("mail", 1, undeclaredField), http.StatusOK, "not declared"},
+		{"localhost/_site", strings.Repeat(" ", 8<<20+1), http.StatusRequestEntityTooLarge, "exceeds"},
+		{"localhost/_site", encodeSiteRequest("tickets", 1, nil), http.StatusOK, "no source is named"},
+		{"site.example/_site", valid, http.StatusForbidden, "Host header"},
+		{"localhost/mail/count", "secret", http.StatusBadRequest, "not a JSON object"},
+		{"localhost/tickets/count", "{}", http.StatusNotFound, "no source is named"},
+		{"localhost/mail/search", `{"limit":1,"cursor":"secret"}`, http.StatusBadRequest, "protocol version before 3"},
+		{"localhost/mail/search/v2", `{"limit":1}`, http.StatusBadRequest, "protocol version before 3"},
 	} {
-		response := sendRequest(opened, http.MethodPost, "http://"+test.target+"/search", test.body, "")
+		response := sendRequest(opened, http.MethodPost, "http://"+test.target, test.body, "")
 		assert.Equal(t, test.status, response.Code, test.detail)
 		assert.Contains(t, response.Body.String(), test.detail)
 		assert.NotContains(t, response.Body.String(), "secret")
@@ -149,7 +161,7 @@ func TestLargeRowsEndAReply(t *testing.T) {
 	connector := openConnector(t, startGateway(t, "", serveLocalSource(t, simulator, "")).entry)
 	rows, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{})
 	require.NoError(t, err)
-	assert.Len(t, rows, 4)
+	assert.Len(t, rows, 7, "the row that reaches 4 MiB ends the reply")
 	assert.Len(t, conformance.ReadRows(t, connector, source.PageRequest{}), 12)
 }
 

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -16,13 +17,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 )
 
 // fetchAfterHeartbeat reads one reply of a gateway whose source serves one request, and passes the others to handler once the
-// gateway has sent a kilobyte of whitespace.
+// gateway has sent a heartbeat.
 func fetchAfterHeartbeat(t *testing.T, simulator, handler http.Handler) ([]conformance.Row, error) {
 	var requestCount atomic.Int64
 	heartbeat, signalHeartbeat := context.WithCancel(t.Context())
@@ -41,12 +43,20 @@ func fetchAfterHeartbeat(t *testing.T, simulator, handler http.Handler) ([]confo
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if !strings.HasPrefix(response.Request.URL.Path, "/mail/search") { // A client of the previous owner of the port can still call it.
+		if !strings.HasPrefix(response.Request.URL.Path, "/_site") { // A client of the previous owner of the port can still call it.
 			return nil
 		}
 		defer signalHeartbeat()
-		start, err := io.ReadAll(io.LimitReader(response.Body, 1000))
-		assert.Equal(t, strings.Repeat(" ", 1000), string(start))
+		heartbeatFrame, start := site.AppendFrame(nil, &site.Frame{}, false), []byte{}
+		var err error
+		for err == nil && !bytes.HasSuffix(start, heartbeatFrame) {
+			start = append(start, 0)
+			_, err = io.ReadFull(response.Body, start[len(start)-1:])
+		}
+		response.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.MultiReader(bytes.NewReader(start), response.Body), response.Body}
 		return err
 	}
 	observer := httptest.NewServer(proxy)
@@ -102,10 +112,14 @@ func TestRequestThatWaitsForTheLimitsHasAHeartbeat(t *testing.T) {
 		firstErr <- err
 	}()
 	<-slotTaken.Done()
-	monitor := signalingMonitor{Monitor: source.GetMonitor(t.Context()), signal: signalHeartbeat}
-	rows, _, err := conformance.FetchRows(source.WithMonitor(t.Context(), monitor), connector, source.PageRequest{})
+	body := encodeSiteRequest("mail", 3, nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, remote.url+"/_site", strings.NewReader(body))
 	require.NoError(t, err)
-	assert.Len(t, rows, 3)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	signalHeartbeat()
+	assert.Len(t, readFrames(t, body, response.Body)[0].Batch.Matches, 3)
 	require.ErrorIs(t, heartbeat.Err(), context.Canceled, "a byte arrives while the first request holds the only slot")
 	require.NoError(t, <-firstErr)
 }

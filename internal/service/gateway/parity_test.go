@@ -15,7 +15,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
@@ -233,7 +232,7 @@ func TestCountAndExportReadFullReplies(t *testing.T) {
 		return nil
 	}))
 	assert.EqualValues(t, rowCount, counted.Count)
-	maxRequestCount := 2 * (rowCount/native.GatewayPageSize + 1)
+	maxRequestCount := 2 * (rowCount/1000 + 1)
 	assert.LessOrEqual(t, counted.SourceRequestCount, maxRequestCount)
 	assert.LessOrEqual(t, requestCount, maxRequestCount)
 }

@@ -19,11 +19,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
-	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const caseCount = 100
@@ -91,7 +89,7 @@ func (w *walk) dropCursor(t *testing.T, edit func(*merge.SourceState)) {
 	opened, err := keys.Open(w.request.PageToken, directory)
 	require.NoError(t, err)
 	state := &opened.State.Sources[0]
-	state.Position = state.Position.Rewind(opened.Plan.Sources[0].Method.Layout)
+	state.Continuation = state.Continuation.Shorten(iterator.DetailGuarded)
 	if edit != nil {
 		edit(state)
 	}
@@ -249,18 +247,6 @@ func TestTimeCursorsFitAnEntryOfTheFirstRelease(t *testing.T) {
 	}
 }
 
-// A walk reads the rows without a time by adding such a predicate to its filter.
-func TestPredicateOnTheKeyKeepsTheStreamFormat(t *testing.T) {
-	connector := openConnector(t, startGateway(t, "", serveCases(t)).entry)
-	request := source.PageRequest{Order: source.OrderNewest, ReplyStreamFormat: new(source.StreamFormat)}
-	_, _, err := conformance.FetchRows(t.Context(), connector, request)
-	require.NoError(t, err)
-	require.NotZero(t, *request.ReplyStreamFormat)
-	request.StreamFormat, request.Filter = *request.ReplyStreamFormat, conformance.BindQuery(t, "-time>=1900-01-01", connector.Capabilities().Schema)
-	_, _, err = conformance.FetchRows(t.Context(), connector, request)
-	require.NoError(t, err)
-}
-
 func TestInterleaveKeepsItsOrderAfterAChangeOfPageSizeAtAGateway(t *testing.T) {
 	unordered := strings.Replace(serveCases(t), "next: next", "next: next, variable_limit: true", 1)
 	for _, entry := range []string{unordered, addTimePushdown.Replace(unordered)} {
@@ -284,17 +270,15 @@ func TestInterleaveKeepsItsOrderAfterAChangeOfPageSizeAtAGateway(t *testing.T) {
 }
 
 func TestInterleaveUnderAnEntryWithoutMarkerPageSizeKeepsItsOrder(t *testing.T) {
-	knownbug.Run(t, "the bookmark leads to other pages", func(t *testing.T) {
-		entry := strings.Replace(serveCases(t), "next: next", "next: next, variable_limit: true", 1)
-		startNode := func(maxPageSize string) *engine.Engine {
-			remote := startGateway(t, "source_timeout: 1m", strings.Replace(entry, "max_page_size: 20", "max_page_size: "+maxPageSize, 1))
-			earlierEntry := regexp.MustCompile(` +marker_page_size:.*\n`).ReplaceAllString(remote.entry, "")
-			return newEngine(t, earlierEntry, earlierEntry)
-		}
-		w := newWalk(startNode("20"), "owner:ann author:lee", api.OrderInterleave, 4)
-		expected := newWalk(w.node, "owner:ann author:lee", api.OrderInterleave, 4).readRows(t, 4*caseCount)
-		w.readRows(t, 4)
-		w.node = startNode("1000")
-		assert.Equal(t, expected, w.readRows(t, 4*caseCount), "the bookmark leads to other pages")
-	})
+	entry := strings.Replace(serveCases(t), "next: next", "next: next, variable_limit: true", 1)
+	startNode := func(maxPageSize string) *engine.Engine {
+		remote := startGateway(t, "source_timeout: 1m", strings.Replace(entry, "max_page_size: 20", "max_page_size: "+maxPageSize, 1))
+		earlierEntry := regexp.MustCompile(` +marker_page_size:.*\n`).ReplaceAllString(convertToProtocol2(t, remote.entry), "")
+		return newEngine(t, earlierEntry, earlierEntry)
+	}
+	w := newWalk(startNode("20"), "owner:ann author:lee", api.OrderInterleave, 4)
+	expected := newWalk(w.node, "owner:ann author:lee", api.OrderInterleave, 4).readRows(t, 4*caseCount)
+	w.readRows(t, 4)
+	w.node = startNode("1000")
+	assert.Equal(t, expected, w.readRows(t, 4*caseCount), "the bookmark leads to other pages")
 }

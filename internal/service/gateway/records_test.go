@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
@@ -28,8 +31,26 @@ func startBucket(t *testing.T) (*s3mock.Bucket, *runningGateway) {
 	return bucket, startGateway(t, "", "name: files\ntype: s3\nurl: "+bucket.URL)
 }
 
+var maxCursorBytesPattern = regexp.MustCompile(`max_cursor_bytes: \d+`)
+
+// convertToProtocol2 returns entry as the release before the site protocol printed it.
+func convertToProtocol2(t testing.TB, entry string) string {
+	connector := openConnector(t, entry)
+	capabilities, method := connector.Capabilities(), plan.ListStoredMethods(connector, source.OrderSource)[0]
+	members := fmt.Sprintf("protocol: 2\n    marker_page_size: %d\n    streams_pages: %t\n    prefers_ranges: %t",
+		capabilities.MaxPageSize, capabilities.MaxLimit > 0, method.Class == iterator.ClassSeekable)
+	if method.Class == iterator.ClassSeekable && method.Order == source.OrderSource {
+		members += "\n    ordered_by: " + method.Ordering.String()
+	}
+	entry = regexp.MustCompile(`(?m)^ +(paging|ordered_by|prefers_ranges):.*\n`).ReplaceAllString(entry, "")
+	entry = maxCursorBytesPattern.ReplaceAllString(entry, fmt.Sprintf("max_cursor_bytes: %d\nkeyed: %t",
+		capabilities.MaxCursorBytes+capabilities.MaxTimeCursorBytes+48, method.Class != iterator.ClassUnordered))
+	return strings.Replace(entry, "protocol: 3", members, 1)
+}
+
 // removeDescription returns entry as a release printed it that did not describe the source.
 func removeDescription(entry string) string {
+	entry = maxCursorBytesPattern.ReplaceAllString(entry, "max_cursor_bytes: 200")
 	return regexp.MustCompile(`, pushdown: \w+|(?m)^upstream:\n( .*\n)+`).ReplaceAllString(entry, "")
 }
 
@@ -45,7 +66,7 @@ func downloadOriginal(t *testing.T, node *engine.Engine, id string) (fileName, b
 
 func TestEntriesOfEveryReleaseSearchFilesAndServeOriginals(t *testing.T) {
 	_, remote := startBucket(t)
-	for _, entry := range []string{remote.entry, removeDescription(remote.entry)} {
+	for _, entry := range []string{remote.entry, convertToProtocol2(t, remote.entry), removeDescription(remote.entry)} {
 		node := newEngine(t, entry)
 		for _, text := range []string{"kickback", "~kickbäck", "*back", "kickback NEAR/2 paid", "paid ~kickback", "paid NOT *voice"} {
 			assert.Equal(t, []string{"a/a é%.txt"}, newWalk(node, text, "", 50).readRows(t, math.MaxInt), text)
@@ -107,14 +128,12 @@ func TestOlderGatewayRefusesWhatItCannotServe(t *testing.T) {
 	t.Cleanup(older.Close)
 	entry := strings.Replace(remote.entry, remote.url, older.URL, 1)
 
-	conformance.RequireFailure(t, openConnector(t, entry), source.PageRequest{}, api.SourceInvalidResponse, "older than its entry")
+	conformance.RequireFailure(t, openConnector(t, entry), source.PageRequest{}, api.SourceInvalidResponse, "the same release")
 	node := newEngine(t, removeDescription(entry))
 	_, _, err := downloadOriginal(t, node, "b.txt")
 	require.ErrorContains(t, err, "upgrade the gateway")
-	require.NoError(t, node.FetchRecord(t.Context(), engine.Caller{}, api.RecordReference{Source: "a", ID: "b.txt"}, func(row *api.Row) error {
-		assert.Equal(t, "b.txt", row.ID)
-		return nil
-	}))
+	err = node.FetchRecord(t.Context(), engine.Caller{}, api.RecordReference{Source: "a", ID: "b.txt"}, func(*api.Row) error { return nil })
+	require.ErrorContains(t, err, "the same release")
 }
 
 func TestOutdatedEntryIsDiagnosed(t *testing.T) {
@@ -124,9 +143,10 @@ func TestOutdatedEntryIsDiagnosed(t *testing.T) {
 		return diagnoser.Diagnose(t.Context(), nil)
 	}
 	assert.Empty(t, diagnose(remote.entry+"constants: {site: paris}"))
-	earlierEntry := regexp.MustCompile(` +(marker_page_size|max_file_memory_bytes|file_limit|setting|max_bytes):.*\n| +fields: \[.*\n|name: 32, `).ReplaceAllString(remote.entry, "")
+	earlierEntry := regexp.MustCompile(` +(marker_page_size|max_file_memory_bytes|file_limit|setting|max_bytes):.*\n| +fields: \[.*\n|name: 32, `).ReplaceAllString(convertToProtocol2(t, remote.entry), "")
 	for entry, isFault := range map[string]bool{
-		earlierEntry: false,
+		earlierEntry:                        false,
+		convertToProtocol2(t, remote.entry): false,
 		strings.Replace(earlierEntry, "records: true", "records: false", 1):   true,
 		strings.Replace(remote.entry, "max_bytes: ", "max_bytes: 1", 1):       true,
 		removeDescription(remote.entry):                                       false,

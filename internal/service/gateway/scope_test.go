@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -18,6 +19,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -67,7 +69,7 @@ func TestIMAPScopeInTheWordsOfAnEarlierReleaseIsNoFault(t *testing.T) {
 	remote := startGateway(t, "", "name: mail\ntype: imap\nurl: imaps://mail.invalid/*\nusername: u\npassword: p\n"+
 		"mailboxes: [dana, erin]\nexclude_folders: [Trash, Junk]")
 	printedScope := regexp.MustCompile(`scope: .*`)
-	earlierEntry := regexp.MustCompile(` +(marker_page_size|max_file_memory_bytes|file_limit|max_text_bytes|text_fields|setting|max_bytes):.*\n| +fields: \[.*\n`).ReplaceAllString(remote.entry, "")
+	earlierEntry := regexp.MustCompile(` +(marker_page_size|max_file_memory_bytes|file_limit|max_text_bytes|text_fields|setting|max_bytes):.*\n| +fields: \[.*\n`).ReplaceAllString(convertToProtocol2(t, remote.entry), "")
 	earlierEntry = regexp.MustCompile(`traits: .*`).ReplaceAllStringFunc(earlierEntry, func(line string) string {
 		return regexp.MustCompile(`\d+`).ReplaceAllStringFunc(line, func(digits string) string {
 			traits, err := strconv.Atoi(digits)
@@ -161,15 +163,16 @@ func TestExportStatesTheScopeOfEachReply(t *testing.T) {
 	for _, isChained := range []bool{false, true} {
 		var requestCount atomic.Int64
 		balancer := startSplitGateway(t, usual, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			request.Header.Del("Accept-Encoding")
-			reply := httptest.NewRecorder()
-			usual.ServeHTTP(reply, request)
-			body := reply.Body.String()
-			if requestCount.Add(1) == 1 {
-				body = strings.Replace(body, `"scopes":["`, `"scopes":["a part of `, 1)
+			body, _ := io.ReadAll(request.Body)
+			reply := sendRequest(usual, http.MethodPost, "http://localhost/_site", string(body), "")
+			writer.Header().Set("Content-Type", native.SiteMediaType)
+			isFirst := requestCount.Add(1) == 1
+			for _, frame := range readFrames(t, string(body), reply.Body) {
+				if isFirst && len(frame.Scopes) > 0 {
+					frame.Scopes[0] = "a part of " + frame.Scopes[0]
+				}
+				_, _ = writer.Write(site.AppendFrame(nil, frame, false))
 			}
-			writer.Header().Set("Content-Type", "application/json")
-			_, _ = writer.Write([]byte(body))
 		}))
 		nodeEntry := strings.Replace(usual.entry, usual.url, balancer, 1)
 		if isChained {

@@ -153,7 +153,7 @@ func (s *suite) testResume(t *testing.T, order source.Order) {
 		checkRemainder(rowCount, next)
 		request.Cursor = next
 	}
-	if s.capabilities.CursorType == source.CursorKeyset {
+	if s.capabilities.CursorType == source.CursorKeyset || s.capabilities.AppliesWholeFilter {
 		for _, index := range []int{0, len(expected) / 3, len(expected) - 1} {
 			checkRemainder(index+1, source.NewCursor(expected[index].Cursor))
 		}

@@ -67,8 +67,9 @@ func ReadRows(t testing.TB, connector source.Connector, request source.PageReque
 		require.LessOrEqual(t, len(page), maxRowCount)
 		for _, row := range page {
 			require.LessOrEqual(t, len(row.JSON), capabilities.MaxRowBytes)
-			require.Equal(t, capabilities.CursorType == source.CursorKeyset, row.Cursor != "", "a row has a cursor")
-			require.True(t, cursorpack.Fits(row.Cursor, maxCursorBytes), "a cursor fits in %d bytes", maxCursorBytes)
+			isGateway := capabilities.AppliesWholeFilter // Its cursors are its own, and no token holds them.
+			require.Equal(t, isGateway || capabilities.CursorType == source.CursorKeyset, row.Cursor != "", "a row has a cursor")
+			require.True(t, isGateway || cursorpack.Fits(row.Cursor, maxCursorBytes), "a cursor fits in %d bytes", maxCursorBytes)
 		}
 		rows = append(rows, page...)
 		if !next.Valid {

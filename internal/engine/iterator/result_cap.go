@@ -1,0 +1,163 @@
+package iterator
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A source may end every result after a number of rows. Ranges start a new result for each request, but a stream that
+// follows its cursors would take the cap for the end. One range after its last row shows the difference.
+
+// maxResultCapReplayRows bounds the replay that tells a result cap from a cursor that reads a snapshot.
+const maxResultCapReplayRows = 20_000
+
+// resultCapCheck refuses a source that has a row after the end of a result, to which no cursor leads.
+type resultCapCheck struct {
+	*prober
+	// lastRead has ended the result. lastRow is its last row with a key, or the zero value.
+	lastRead Read
+	lastRow  ScannedRow
+	// comparesTies is true if a tie that follows lastRow counts as a later row.
+	comparesTies bool
+	advice       string
+	// isUndecided is set if there is a later row, and the check has not learned whether the cursors lead to it.
+	isUndecided bool
+}
+
+func (c *resultCapCheck) start() {
+	c.findLaterRow(func(later probeResult) error {
+		if later.isFound {
+			c.followCursors(c.getEarlierRead(), later.row.Hash)
+		}
+		return nil
+	})
+}
+
+func (c *resultCapCheck) findLaterRow(finish func(probeResult) error) {
+	last, hasPassedLast := c.lastRow, false
+	first := Read{StartKey: last.Key}
+	switch {
+	case !last.Key.HasValue():
+		first.StartKey = c.contract.getEarlyTimeKey()
+	case !c.comparesTies:
+		first.StartKey = last.Key.GetSuccessor()
+	}
+	c.findRow(first, maxProbeRows, func(row *ScannedRow) bool {
+		isLaterTie := hasPassedLast && row.Key == last.Key && c.comparesTies
+		hasPassedLast = hasPassedLast || row.Hash == last.Hash
+		return row.Key.HasValue() && (isLaterTie || row.Key.Compare(last.Key) > 0)
+	}, finish)
+}
+
+// getEarlierRead returns lastRead with an offset that deletions have probably not moved past the end of the result.
+func (c *resultCapCheck) getEarlierRead() Read {
+	earlier := c.lastRead
+	if address, err := strconv.Atoi(earlier.Cursor.Value); err == nil && c.contract.IsAddressable() {
+		address--
+		if c.contract.CursorType == source.CursorOffset {
+			address -= c.contract.Capabilities.MaxPageSize
+		}
+		earlier.Cursor = source.Cursor{}
+		if address > 0 {
+			earlier.Cursor = source.NewCursor(strconv.Itoa(address))
+		}
+	}
+	return earlier
+}
+
+// followCursors looks for the row with hash from first on. A row that the cursors reach has arrived after the end.
+func (c *resultCapCheck) followCursors(first Read, hash uint64) {
+	first.Limit = 0
+	isLater := func(row *ScannedRow) bool { return row.Hash == hash }
+	c.findRow(first, maxResultCapReplayRows, isLater, func(reached probeResult) error {
+		switch {
+		case reached.isFound:
+		case first.Cursor.Valid && !c.contract.IsAddressable():
+			first.Cursor = source.Cursor{}
+			c.followCursors(first, hash)
+		case reached.isEnded:
+			c.findLaterRow(c.refuseUnlessDeleted)
+		default:
+			c.isUndecided = true
+		}
+		return nil
+	})
+}
+
+func (c *resultCapCheck) refuseUnlessDeleted(later probeResult) error {
+	if !later.isFound {
+		return nil
+	}
+	return source.Errorf(api.SourceInvalidResponse, "its cursors end before its last row, as under a result cap; %s", c.advice)
+}
+
+// needsResultCapCheck reports whether the stream lacks its ranges only because the source's entry lacks null_keys.
+func (c *Contract) needsResultCapCheck() bool {
+	return c.Capabilities.NullKeys == source.NullKeysUndeclared && !c.Capabilities.ReadsSequentially &&
+		c.RangePushdown != query.PushdownNone && c.Ordering.Field == source.TimeField && c.HasKey
+}
+
+// cappedIterator runs a resultCapCheck before the last batch of an iterator that follows cursors.
+type cappedIterator struct {
+	Iterator
+	check resultCapCheck
+	// read is the first that the Iterator has planned, and last the batch that waits for the check.
+	read *Read
+	last *Batch
+}
+
+func newCappedIterator(contract *Contract, checked Iterator) *cappedIterator {
+	return &cappedIterator{Iterator: checked, check: resultCapCheck{
+		prober: &prober{contract: contract}, comparesTies: contract.Capabilities.OrdersTiesByID,
+		advice: "set the null_keys that `fedsearch check` prints, so that a new search reads it by ranges",
+	}}
+}
+
+func (c *cappedIterator) PlanReads(demand Demand) []*Read {
+	if c.last != nil {
+		return []*Read{c.check.read}
+	}
+	reads := c.Iterator.PlanReads(demand)
+	c.read = reads[0]
+	return reads
+}
+
+func (c *cappedIterator) AcceptReply(reply *Reply) (*Batch, error) {
+	if c.last != nil {
+		if err := c.check.acceptReply(reply); err != nil || c.check.read != nil {
+			return nil, err
+		}
+		c.last.IsUnverified = c.last.IsUnverified || c.check.isUndecided
+		return c.last, nil
+	}
+	c.recordReply(reply)
+	batch, err := c.Iterator.AcceptReply(reply)
+	if batch == nil || !batch.IsLast || c.check.lastRow.ID == "" {
+		return batch, err
+	}
+	c.last = batch
+	c.check.start()
+	return nil, nil
+}
+
+// recordReply keeps the last row with the greatest key so far, and the read that has ended the result.
+func (c *cappedIterator) recordReply(reply *Reply) {
+	if reply.Err != nil || c.read.OmitsMatches && c.check.lastRow.ID != "" {
+		return
+	}
+	if !reply.NextCursor.Valid {
+		c.check.lastRead = *c.read
+	}
+	for _, row := range slices.Backward(reply.Rows) {
+		if row.Key.Compare(c.check.lastRow.Key) >= 0 {
+			c.check.lastRow = row
+		}
+		if row.Key.HasValue() {
+			return
+		}
+	}
+}

@@ -118,7 +118,16 @@ func New(contract *Contract, start Start) (Iterator, error) {
 	case isKeyed && (contract.HasKey || contract.Class == ClassKeyset && contract.isTimeOrder()):
 		return newKeyedIterator(contract, start)
 	}
-	return NewSequentialIterator(contract, start)
+	return newCursorIterator(contract, start)
+}
+
+// newCursorIterator is New for a stream that only its cursors lead through.
+func newCursorIterator(contract *Contract, start Start) (Iterator, error) {
+	created, err := NewSequentialIterator(contract, start)
+	if err != nil || !contract.needsResultCapCheck() {
+		return created, err
+	}
+	return newCappedIterator(contract, created), nil
 }
 
 // newKeyedIterator is New for a stream with a key, and a continuation that has KindKeyed or only a key.
@@ -130,5 +139,8 @@ func newKeyedIterator(contract *Contract, start Start) (Iterator, error) {
 	if first.rules.segment != segmentUndeclared {
 		return newRangeIterator(first, start)
 	}
-	return NewSequentialIterator(contract, start)
+	if hint := decodeStoredHint(start.Continuation.Hint, first.key); hint != nil && hint.from != (selection{}) {
+		start.Continuation.Hint = "" // The source has lost its ranges.
+	}
+	return newCursorIterator(contract, start)
 }

@@ -21,6 +21,14 @@ type Iterator interface {
 	AcceptReply(reply *Reply) (*Batch, error)
 }
 
+// BatchQueue is an Iterator that reads several batches side by side, and so may hold one that needs no further reply.
+type BatchQueue interface {
+	// TakeBatch returns the next batch if that is so, and otherwise nil. The driver calls it before each PlanReads.
+	TakeBatch() (*Batch, error)
+	// GetQueuedByteCount returns the sum of Reply.ByteCount over the batches that it holds.
+	GetQueuedByteCount() int
+}
+
 // BatchReader is the input of the merge. One implementation drives the iterators of the sources that a node reads
 // itself, and one sends a request to each site. The batches must not depend on when the requests are sent.
 type BatchReader interface {

@@ -61,6 +61,8 @@ type keyedProof struct {
 	keyedPosition
 	rules  *keyedRules
 	search tieSearch
+	// bound, if it has a value, ends every reply before the rows with that key.
+	bound Key
 	// misplacedCount counts the searches since the last consumed row whose replies did not join in the order of the
 	// segments.
 	misplacedCount int

@@ -90,19 +90,24 @@ func (p *keyedProof) prepareRows(rows []ScannedRow, from selection) (rowCount in
 			return 0, newOrderError(p.rules.Contract, index)
 		}
 	}
-	end := from.endKey
-	if !end.HasValue() {
-		if !from.startKey.HasValue() {
-			return len(rows), nil
+	switch {
+	case p.bound.HasValue():
+		return countRowsBefore(rows, p.bound), nil
+	case from.startKey.HasValue(): // A range may hold only some of the rows without a key.
+		rowCount = countRowsBefore(rows, LastKey)
+		if rowCount < len(rows) {
+			p.tail = max(p.tail, tailPresent)
 		}
-		end = LastKey // A range may hold only some of the rows without a key.
+		return rowCount, nil
 	}
-	return countRowsBefore(rows, end), nil
+	return len(rows), nil
 }
 
 func countRowsBefore(rows []ScannedRow, key Key) int {
 	return sort.Search(len(rows), func(index int) bool { return rows[index].Key.Compare(key) >= 0 })
 }
+
+func lacksKey(row ScannedRow) bool { return !row.Key.HasValue() }
 
 func hasKey(row ScannedRow) bool { return row.Key.HasValue() }
 

@@ -37,6 +37,8 @@ type Reply struct {
 	Limit int
 	// NextCursor is not Valid at the end of the rows that the read selects.
 	NextCursor source.Cursor
+	// ByteCount is the memory that the driver has reserved for the reply.
+	ByteCount int
 	// Err, if set, is the failure of the read, and the other fields are zero.
 	Err *source.Error
 }

@@ -18,9 +18,12 @@ func (c *Contract) getEarlyTimeKey() Key {
 	return NewTimeKey(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC), c.Ordering.IsDescending)
 }
 
-// readLastNullRow reads the last row of the stream, or with a filter the last one without a key.
+// readLastNullRow reads the last row of the stream, or with a filter the last one without a key. The source's own order
+// has no reverse, so there it reads the first of those.
 func (p *prober) readLastNullRow(finish func(probeResult) error) {
-	p.readFirstRow(Read{IsReversed: true, SelectsNullKeys: p.contract.CanSelectNullKeys() && p.contract.PushesRangeEnd}, finish)
+	isReversed := p.contract.isTimeOrder()
+	hasFilter := p.contract.CanSelectNullKeys() && (p.contract.PushesRangeEnd || !isReversed)
+	p.readFirstRow(Read{IsReversed: isReversed, SelectsNullKeys: hasFilter}, finish)
 }
 
 // probeTail learns whether a stream in a time order has a trailing segment. It takes one request.
@@ -63,7 +66,7 @@ func (p *prober) checkImpliedLead(previous probeResult, attemptCount int, finish
 // findKeyAfterNullRows looks for a row with a key after the reply to read, which ends with rows without one. The stream
 // would take those for its trailing segment, and its next ranges would not show the contradiction. lastKey is the
 // greatest key before them, or FirstKey.
-func (p *prober) findKeyAfterNullRows(read *Read, reply *Reply, lastKey Key, finish func(isFound bool)) {
+func (p *prober) findKeyAfterNullRows(read *Read, reply *Reply, lastKey Key, finish func(isFound bool) error) {
 	next := *read
 	next.Cursor, next.Limit = reply.NextCursor, 0
 	p.findRow(next, p.contract.Capabilities.MaxPageSize, func(row *ScannedRow) bool { return row.Key.HasValue() }, func(later probeResult) error {
@@ -72,16 +75,14 @@ func (p *prober) findKeyAfterNullRows(read *Read, reply *Reply, lastKey Key, fin
 			ranged.StartKey = p.contract.getEarlyTimeKey()
 		}
 		if later.isFound || later.isEnded || !p.contract.seeks() || !lastKey.HasValue() && p.contract.KeyType != query.Time {
-			finish(later.isFound)
-			return nil
+			return finish(later.isFound)
 		}
 		if p.contract.RangePushdown != query.PushdownExact {
 			ranged.Limit = 0
 		}
 		isLater := func(row *ScannedRow) bool { return row.Key.HasValue() && row.Key.Compare(lastKey) > 0 }
 		p.findRow(ranged, maxProbeRows, isLater, func(later probeResult) error {
-			finish(later.isFound)
-			return nil
+			return finish(later.isFound)
 		})
 		return nil
 	})

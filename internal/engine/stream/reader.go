@@ -60,6 +60,9 @@ func (r *Reader) EstimateNextRows(demand iterator.Demand) int64 {
 // final. After any other error the call can be repeated. Requests for later batches may outlive the call, until ctx is done.
 func (r *Reader) Next(ctx context.Context, demand iterator.Demand) (*iterator.Batch, error) {
 	for {
+		if batch, err := r.takeQueuedBatch(); batch != nil || err != nil {
+			return batch, err
+		}
 		reads := r.iterator.PlanReads(demand)
 		r.updateCalls(ctx, reads)
 		reply, err := r.waitForReply(ctx, reads[0])
@@ -70,7 +73,7 @@ func (r *Reader) Next(ctx context.Context, demand iterator.Demand) (*iterator.Ba
 			return nil, err
 		}
 		r.removeCall(reads[0])
-		r.heldBytes += reply.byteCount
+		r.heldBytes, reply.ByteCount = r.heldBytes+reply.byteCount, reply.byteCount
 		batch, acceptError := r.iterator.AcceptReply(&reply.Reply)
 		switch {
 		case isFailure && errors.Is(acceptError, failure):
@@ -84,16 +87,32 @@ func (r *Reader) Next(ctx context.Context, demand iterator.Demand) (*iterator.Ba
 	}
 }
 
+// takeQueuedBatch returns the next batch if that needs no further reply.
+func (r *Reader) takeQueuedBatch() (batch *iterator.Batch, err error) {
+	if queue, isQueue := r.iterator.(iterator.BatchQueue); isQueue {
+		if batch, err = queue.TakeBatch(); err != nil {
+			return nil, err
+		}
+	}
+	if batch != nil {
+		r.finishBatch(batch)
+	}
+	return batch, nil
+}
+
 // finishBatch moves the memory of the accepted replies to batch.
 func (r *Reader) finishBatch(batch *iterator.Batch) {
 	batch.IsPipelined = batch.IsPipelined || !r.hasWaited
 	batch.IsUnfiltered = !r.IsFiltered
 	batch.ByteCount = r.heldBytes
+	if queue, isQueue := r.iterator.(iterator.BatchQueue); isQueue {
+		batch.ByteCount -= queue.GetQueuedByteCount()
+	}
+	r.heldBytes, r.hasWaited = r.heldBytes-batch.ByteCount, false
 	if batch.RowCount == 0 {
-		r.transport.Release(r.heldBytes)
+		r.transport.Release(batch.ByteCount)
 		batch.ByteCount = 0
 	}
-	r.heldBytes, r.hasWaited = 0, false
 	r.progress.AddBatch(batch)
 }
 

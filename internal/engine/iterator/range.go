@@ -227,7 +227,7 @@ func (r *RangeIterator) acceptRangeReply(due *keyRange, reply *Reply) {
 		due.err = err
 		return
 	}
-	r.checkTiesAreStable(due, &before)
+	r.checkTiesAreStable(due, &before, batch)
 	if batch == nil || due.awaitsFirstRow(batch) {
 		r.due = append(r.due, due)
 		return
@@ -307,9 +307,12 @@ func (r *RangeIterator) endRangesAt(last *keyRange) {
 }
 
 // checkTiesAreStable refuses to deliver the ties of the position yet again if a second read has them in another order.
-// Such a walk would never end. before is the position from which the reader of due has just moved.
-func (r *RangeIterator) checkTiesAreStable(due *keyRange, before *keyedPosition) {
+// Such a walk would never end. before is the position from which the reader of due has just moved, up to batch, which may be nil.
+func (r *RangeIterator) checkTiesAreStable(due *keyRange, before *keyedPosition, batch *Batch) {
 	current := due.getProof()
+	if batch != nil {
+		current = batch.Resumer.(*cursorResumer).start.(*keyedProof)
+	}
 	isRestarted := current.key == before.key && current.repeats.restartCount > before.repeats.restartCount
 	if !isRestarted || before.repeats.restartCount == 0 || due.lastRead == nil {
 		return

@@ -165,9 +165,6 @@ func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
 // cutMatches returns the matches and the unread rows among the rows of r from start up to end, indexed from start.
 func (r *Reply) cutMatches(start, end int) (matches []Match, unreadRows []UnreadRow) {
 	matches, unreadRows = r.Matches[:0], r.UnreadRows[:0]
-	if start == 0 && end == len(r.Rows) {
-		return r.Matches, r.UnreadRows
-	}
 	for _, match := range r.Matches {
 		if match.Index -= start; match.Index >= 0 && match.Index < end-start {
 			matches = append(matches, match)

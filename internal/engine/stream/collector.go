@@ -95,7 +95,7 @@ func (d *Definition) collectReply(ctx context.Context, transport Transport, read
 
 func (c *collector) fetchRows(ctx context.Context) (err error) {
 	request, pin := c.definition.BuildRequest(c.read), c.definition.FormatPin
-	request.Memory = c
+	request.Memory, request.IsUnverified = c, &c.reply.isUnverified
 	if c.read.IsReversed { // The opposite order may have another format.
 		pin = nil
 	}

@@ -46,6 +46,8 @@ type Reply struct {
 
 	transport Transport
 	byteCount int
+	// isUnverified is source.PageRequest.IsUnverified.
+	isUnverified bool
 }
 
 // Release returns the memory of a reply that is not used, such as one that lost a hedge.

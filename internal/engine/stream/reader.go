@@ -21,6 +21,8 @@ type Reader struct {
 	// one of their reads was planned only after the previous reply.
 	heldBytes int
 	hasWaited bool
+	// isUnverified is true if the connector has said so of one of those replies.
+	isUnverified bool
 }
 
 // call is a read that runs in a goroutine of its own.
@@ -74,6 +76,7 @@ func (r *Reader) Next(ctx context.Context, demand iterator.Demand) (*iterator.Ba
 		}
 		r.removeCall(reads[0])
 		r.heldBytes, reply.ByteCount = r.heldBytes+reply.byteCount, reply.byteCount
+		r.isUnverified = r.isUnverified || reply.isUnverified
 		batch, acceptError := r.iterator.AcceptReply(&reply.Reply)
 		switch {
 		case isFailure && errors.Is(acceptError, failure):
@@ -104,6 +107,7 @@ func (r *Reader) takeQueuedBatch() (batch *iterator.Batch, err error) {
 func (r *Reader) finishBatch(batch *iterator.Batch) {
 	batch.IsPipelined = batch.IsPipelined || !r.hasWaited
 	batch.IsUnfiltered = !r.IsFiltered
+	batch.IsUnverified, r.isUnverified = batch.IsUnverified || r.isUnverified, false
 	batch.ByteCount = r.heldBytes
 	if queue, isQueue := r.iterator.(iterator.BatchQueue); isQueue {
 		batch.ByteCount -= queue.GetQueuedByteCount()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
+	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 )
 
@@ -17,13 +18,15 @@ func newGatewayCommand() *cobra.Command {
 		Use:   "gateway --config FILE",
 		Short: "Serve sources to the engine from their own site",
 		Long: "Run connectors and filters beside their sources, and serve the matches to the nodes.\n\n" +
+			"The gateway reloads its files when they change, and on SIGHUP.\n" +
 			"On SIGTERM or SIGINT the gateway finishes the requests in flight and exits.",
 		Example: "  fedsearch gateway --config gateway.yaml\n" +
 			"  fedsearch gateway --config gateway.yaml --print-sources https://gateway.example:8443",
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{serverAnnotation: ""},
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := config.LoadGateway(configPath)
+			files := daemon.FileSet{}
+			settings, err := config.LoadGateway(files.Add(configPath))
 			if err != nil {
 				return err
 			}
@@ -36,7 +39,7 @@ func newGatewayCommand() *cobra.Command {
 			if command.Flags().Changed("print-sources") {
 				return opened.WriteEngineSources(command.OutOrStdout(), publicURLs...)
 			}
-			return opened.Run(command.Context())
+			return opened.Run(command.Context(), configPath, files)
 		},
 	}
 	flags := command.Flags()

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGatewaySurvivesSIGHUP(t *testing.T) {
+func TestGatewayReloadsOnSIGHUP(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "gateway.yaml")
 	const settings = "listen: 127.0.0.1:0\nsources: [{name: a, type: native, url: 'http://127.0.0.1:1', warm_connections: 0, fields: {text: {type: text}}}]"
 	require.NoError(t, os.WriteFile(path, []byte(settings), 0o600))
@@ -29,7 +29,7 @@ func TestGatewaySurvivesSIGHUP(t *testing.T) {
 	for lines := bufio.NewScanner(logReader); lines.Scan(); {
 		if strings.Contains(lines.Text(), `"listening"`) {
 			require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
-		} else if strings.Contains(lines.Text(), "SIGHUP") {
+		} else if strings.Contains(lines.Text(), `"reloaded"`) {
 			cancel()
 		}
 	}

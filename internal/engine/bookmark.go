@@ -258,7 +258,7 @@ func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, p
 		OpenStreams: func(ctx context.Context) bookmark.Streams {
 			prefetcher, reader := streamWalk.openStreams(ctx, merge.Options{AllowIncomplete: allowsIncomplete})
 			page.releases = append(page.releases, prefetcher.Close)
-			return bookmark.Streams{BatchReader: reader, Admit: prefetcher.Admit}
+			return bookmark.Streams{BatchReader: reader, Admit: prefetcher.Admit, Dispatcher: prefetcher.GetDispatcher()}
 		},
 	}
 	rows, err := fetcher.Fetch(ctx, list)

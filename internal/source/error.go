@@ -45,9 +45,12 @@ func IsAuthenticationFailure(err error) bool {
 // it has no memory. It is part of the protocol.
 const GatewayOverloadDetail = "the requests in flight use all of memory_limit"
 
+// GatewaySaturationDetail is the same for a request for which it has no CPU.
+const GatewaySaturationDetail = "the gateway's CPU is saturated"
+
 // IsGatewayOverload reports whether a failure with this code and detail says nothing about the source behind a gateway.
 func IsGatewayOverload(code api.SourceCode, detail string) bool {
-	return code == api.SourceRateLimited && strings.HasSuffix(detail, GatewayOverloadDetail)
+	return code == api.SourceRateLimited && (strings.HasSuffix(detail, GatewayOverloadDetail) || strings.HasSuffix(detail, GatewaySaturationDetail))
 }
 
 // IsRetryable reports whether another attempt may not meet this failure. Rejected credentials are not sent again unless the

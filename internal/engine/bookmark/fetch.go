@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -34,6 +35,8 @@ type Streams struct {
 	// Admit leases the memory of the demands so far and extraBytes at once. A page that held one lease while it was queued for
 	// another could block the queue.
 	Admit func(extraBytes int64) (*limiter.Usage, error)
+	// Dispatcher sends the demands of the sources behind gateways, at FlushDemands.
+	Dispatcher *site.Dispatcher
 }
 
 // pendingRead is a read of selected rows. matches is valid once done is closed.
@@ -70,7 +73,7 @@ func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	pending := f.startReads(ctx, cancel, list, memory)
+	pending := f.startReads(ctx, cancel, list, memory, streams.Dispatcher)
 	streams.FlushDemands()
 	matchesBySource, err := readStreams(streams, list)
 	if err != nil {
@@ -96,7 +99,9 @@ func (f *Fetcher) Fetch(ctx context.Context, list *List) ([]merge.Row, error) {
 }
 
 // startReads starts the reads of the selected rows, in the order of each source's rows. A read that fails calls cancel.
-func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc, list *List, memory *limiter.Usage) (pending []*pendingRead) {
+func (f *Fetcher) startReads(
+	ctx context.Context, cancel context.CancelCauseFunc, list *List, memory *limiter.Usage, dispatcher *site.Dispatcher,
+) (pending []*pendingRead) {
 	maxReplyBytes := 2 * len(list.rows) * (list.meanRowBytes + 1)
 	for index := range list.sources {
 		reads := &list.sources[index]
@@ -105,7 +110,7 @@ func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc
 		}
 		fetcher := &sourceFetcher{Source: f.OpenSource(index), memory: memory, meanRowBytes: list.meanRowBytes, maxReplyBytes: maxReplyBytes}
 		sourceContext := profile.WithSource(ctx, f.SourceNames[index])
-		start := func(isPlainRange bool, fetch func() ([]*iterator.Match, error)) {
+		start := func(isPlainRange bool, fetch fetchFunc) {
 			read := &pendingRead{sourceIndex: index, done: make(chan struct{})}
 			pending = append(pending, read)
 			go func() {
@@ -117,14 +122,21 @@ func (f *Fetcher) startReads(ctx context.Context, cancel context.CancelCauseFunc
 				}
 			}()
 		}
+		isAtSite := fetcher.Definition.Capabilities.AppliesWholeFilter
 		switch {
 		case reads.locators == nil:
+		case fetcher.Definition.Capabilities.HasLocators && isAtSite:
+			start(false, fetcher.prepareLocators(sourceContext, dispatcher, reads.locators))
 		case fetcher.Definition.Capabilities.HasLocators:
 			start(false, func() ([]*iterator.Match, error) { return fetcher.fetchLocators(sourceContext, reads.locators) })
 		default: // The source was reconfigured.
 			cancel(ErrMismatch)
 		}
 		for _, read := range reads.selections {
+			if isAtSite {
+				start(len(read.ranges) <= 1, fetcher.prepareSelection(sourceContext, dispatcher, &read))
+				continue
+			}
 			start(len(read.ranges) <= 1, func() ([]*iterator.Match, error) { return fetcher.fetchSelection(sourceContext, &read) })
 		}
 	}

@@ -37,7 +37,12 @@ func (s *sourceReads) selectMethod(definition *stream.Definition, batches []*ite
 		for _, match := range matches {
 			s.locators = append(s.locators, match.Locator)
 		}
-	case s.matchCount > 0 && matches[0].Read != nil: // A gateway does not say which reads have returned its rows.
+	case s.matchCount == 0:
+	case definition.Capabilities.AppliesWholeFilter:
+		if neededRowCount > maxDenseRowsPerMatch*s.matchCount {
+			s.selections = planSiteSelections(definition, batches, matches)
+		}
+	default:
 		s.selections = planSelections(definition, batches, matches, isSparse, scope)
 	}
 	if s.countStreamMatches() > 0 {
@@ -116,6 +121,12 @@ func listMatches(batches []*iterator.Batch, delivered []*iterator.Match) []strea
 			index := batchStart + match.Index
 			if batch.Rows != nil && (run == nil || index >= run.end) {
 				run = findRun(batch, match.Index, batchStart)
+			}
+			if match.TieRank > 0 { // The ties after the last match of the run are unknown.
+				if run == nil || run.key != match.Key {
+					run = &tieRun{key: match.Key, start: index - int(match.TieRank-1)}
+				}
+				run.end = index + 1
 			}
 			matches = append(matches, streamMatch{Match: match, index: index, batchIndex: batchIndex, run: run})
 		}

@@ -101,7 +101,7 @@ func (r *selection) tryAdd(definition *stream.Definition, previous streamMatch, 
 }
 
 func canAddress(definition *stream.Definition) bool {
-	return definition.IsAddressable() && definition.RangePushdown == query.PushdownExact
+	return definition.IsAddressable() && definition.RangePushdown == query.PushdownExact && !definition.Capabilities.AppliesWholeFilter
 }
 
 // findStart returns the cursor of the first request, and the number of rows before it.

@@ -51,8 +51,13 @@ func (s *sourceFetcher) fetchLocators(ctx context.Context, locators []string) ([
 	if err != nil {
 		return nil, err
 	}
+	return orderByLocators(received.matches, locators)
+}
+
+// orderByLocators returns the element of received that has each locator.
+func orderByLocators(received []*iterator.Match, locators []string) ([]*iterator.Match, error) {
 	matchesByLocator := make(map[string]*iterator.Match, len(locators))
-	for _, match := range received.matches {
+	for _, match := range received {
 		matchesByLocator[match.Locator] = match
 	}
 	matches := make([]*iterator.Match, len(locators))

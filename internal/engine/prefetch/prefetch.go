@@ -116,6 +116,9 @@ func (p *Prefetcher) AddDemand(index int, demand iterator.Demand) {
 // FlushDemands implements iterator.BatchReader.
 func (p *Prefetcher) FlushDemands() { p.dispatcher.Flush() }
 
+// GetDispatcher returns the dispatcher that FlushDemands flushes.
+func (p *Prefetcher) GetDispatcher() *site.Dispatcher { return p.dispatcher }
+
 // ReadBatch implements iterator.BatchReader. It returns limiter.ErrOverloaded if the node has no memory for the page.
 func (p *Prefetcher) ReadBatch(index int) (*iterator.Batch, error) {
 	if p.lease == nil {

@@ -1,11 +1,24 @@
 package site
 
 import (
+	"math"
+	"sort"
+
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
 // maxRescannedRows is the number of rows before a match that a resume may scan again, to save a checkpoint.
 const maxRescannedRows = 16
+
+// computeTieRank returns the iterator.Match.TieRank of the row at index. The keys of batch.Rows ascend.
+func computeTieRank(batch *iterator.Batch, index int) int32 {
+	key := batch.Rows[index].Key
+	runStart := sort.Search(index, func(earlier int) bool { return batch.Rows[earlier].Key.Compare(key) >= 0 })
+	if runStart == 0 {
+		runStart = -batch.EarlierTieCount
+	}
+	return int32(min(index-runStart+1, math.MaxInt32))
+}
 
 // NewBatchFrame returns the frame of batch, which belongs to the stream at streamIndex, and takes ownership of batch. The
 // frame has a checkpoint after each match, before a match that follows many other rows, and at the end.
@@ -22,6 +35,9 @@ func (r *Request) NewBatchFrame(streamIndex int, batch *iterator.Batch) *Frame {
 	frame.Batch.Matches = make([]iterator.Match, len(batch.Matches))
 	for index, match := range batch.Matches {
 		match.Read, match.ReplyIndex = nil, 0
+		if batch.Rows != nil {
+			match.TieRank = computeTieRank(batch, match.Index)
+		}
 		frame.Batch.Matches[index] = match
 		if !r.Streams[streamIndex].hasMatchCheckpoints() {
 			continue

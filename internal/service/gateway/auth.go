@@ -99,7 +99,7 @@ func (a *access) loadCertificates(settings *config.Gateway) error {
 	if err != nil {
 		return fmt.Errorf("load tls.cert_file and tls.key_file: %w", err)
 	}
-	a.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	a.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
 	if settings.Auth.ClientCAFile == "" {
 		return nil
 	}
@@ -119,13 +119,20 @@ func (a *access) requiresCertificate() bool {
 	return a.tlsConfig != nil && a.tlsConfig.ClientCAs != nil
 }
 
+// hasTrustedRoot is false for the chain of a connection whose authority a reload has removed.
+func (a *access) hasTrustedRoot(chain []*x509.Certificate) bool {
+	options := x509.VerifyOptions{Roots: a.tlsConfig.ClientCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	_, err := chain[len(chain)-1].Verify(options)
+	return err == nil
+}
+
 // checkRequest returns nil if request has every credential that is configured.
 func (a *access) checkRequest(request *http.Request) *api.Problem {
 	if a.anonymous != nil {
 		return a.anonymous.CheckOrigin(request)
 	}
 	if a.requiresCertificate() {
-		if request.TLS == nil || len(request.TLS.VerifiedChains) == 0 {
+		if request.TLS == nil || !slices.ContainsFunc(request.TLS.VerifiedChains, a.hasTrustedRoot) {
 			return api.NewProblem(api.CodeUnauthenticated, "a client certificate is required")
 		}
 		isValidFor := func(name string) bool { return request.TLS.VerifiedChains[0][0].VerifyHostname(name) == nil }

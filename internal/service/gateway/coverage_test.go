@@ -30,9 +30,9 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
-				"NullKeys ReadsSequentially IsUnverified MarkerPageSize MaxFileMemoryBytes FileLimit ClosedFields",
-			local: "MaxPageSize FixedPageSize RowCost CursorType MaxCursorBytes MaxTimeCursorBytes MaxHintBytes CursorFormat MaxIDBytes ReversesCursors " +
-				"OpaqueRowCursors ProgressMarkers AppliesWholeFilter PrefersRanges RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat HasTimeInEveryRow",
+				"NullKeys ReadsSequentially IsUnverified MaxFileMemoryBytes FileLimit ClosedFields MaxPageSize FixedPageSize RowCost CursorType " +
+				"MaxCursorBytes MaxTimeCursorBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges HasTimeInEveryRow",
+			local: "CursorFormat MaxHintBytes AppliesWholeFilter RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules IsUnverified " +

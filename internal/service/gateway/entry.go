@@ -49,9 +49,10 @@ func (g *Gateway) WriteEngineSources(output io.Writer, baseURLs ...string) error
 		addresses = append(addresses, address)
 	}
 	var entries []engineEntry
-	for index := range g.settings.Sources {
-		settings := &g.settings.Sources[index]
-		entry := g.buildEngineEntry(g.upstreamByName[settings.Name], addresses)
+	current := g.current.Load()
+	for index := range current.settings.Sources {
+		settings := &current.settings.Sources[index]
+		entry := current.buildEngineEntry(current.upstreamByName[settings.Name], addresses)
 		entry.MaxEmptyReplies = settings.MaxEmptyReplies
 		entries = append(entries, entry)
 	}
@@ -63,7 +64,7 @@ func (g *Gateway) WriteEngineSources(output io.Writer, baseURLs ...string) error
 	return encoder.Close()
 }
 
-func (g *Gateway) buildEngineEntry(target *upstream, addresses []*url.URL) engineEntry {
+func (n *generation) buildEngineEntry(target *upstream, addresses []*url.URL) engineEntry {
 	described := target.describe()
 	entry := engineEntry{
 		Name: target.name, Type: "gateway", URL: addresses[0].JoinPath(target.name).String(), Fields: map[string]*yaml.Node{},
@@ -74,10 +75,10 @@ func (g *Gateway) buildEngineEntry(target *upstream, addresses []*url.URL) engin
 		entry.ReplicaURLs = append(entry.ReplicaURLs, address.JoinPath(target.name).String())
 	}
 	entry.Upstream.Scope = config.EscapeReferences(entry.Upstream.Scope)
-	if len(g.access.tokenDigests) > 0 {
+	if len(n.access.tokenDigests) > 0 {
 		entry.Credentials = map[string]map[string]string{"bearer": {"token_file": "gateway.token"}}
 	}
-	if g.access.requiresCertificate() {
+	if n.access.requiresCertificate() {
 		entry.TLS = map[string]string{"certificate_file": "client.pem", "key_file": "client.key"}
 	}
 	for name, field := range described.FieldByName {
@@ -138,6 +139,8 @@ func (u *upstream) listRanges() map[string]native.GatewayRange {
 }
 
 func describeSource(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	ctx, cancel := context.WithTimeout(ctx, x.generation.settings.SourceTimeout)
+	defer cancel()
 	reply := x.upstream.describe()
 	if fetcher, canFetch := source.As[source.ScopeFetcher](x.upstream.connector); canFetch && x.request.NeedsCurrentScope {
 		var isCurrent bool

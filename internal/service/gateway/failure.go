@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -68,9 +69,11 @@ func (g *Gateway) classifyError(err error) *source.Error {
 		return failure
 	case errors.Is(err, context.DeadlineExceeded):
 		return source.Errorf(api.SourceTimeout, "the reply was not complete in time; if the source is slow and not down, "+
-			"raise source_timeout from %v", g.settings.SourceTimeout)
+			"raise source_timeout from %v", g.current.Load().settings.SourceTimeout)
 	case errors.Is(err, limiter.ErrOverloaded):
 		return source.Errorf(api.SourceRateLimited, source.GatewayOverloadDetail)
+	case errors.Is(err, admission.ErrOverloaded):
+		return source.Errorf(api.SourceRateLimited, source.GatewaySaturationDetail)
 	}
 	// The text of an unknown error may hold row content.
 	return source.Errorf(api.SourceInvalidResponse, "internal error of type %T", err)

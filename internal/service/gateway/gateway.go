@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,25 +23,32 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
+	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // Gateway is an http.Handler for the configured sources.
 type Gateway struct {
-	settings       *config.Gateway
-	access         *access
-	upstreamByName map[string]*upstream
-	limiter        *limiter.Limiter
-	bodyBudget     *bodyBudget
-	routes         *http.ServeMux
-	isDraining     atomic.Bool
+	open    Opener
+	current atomic.Pointer[generation]
+	// initialFiles holds the files that the first generation has read.
+	initialFiles daemon.FileSet
+	limiter      *limiter.Limiter
+	// gate is nil unless the gateway has the process to itself.
+	gate       *admission.Gate
+	bodyBudget *bodyBudget
+	routes     *http.ServeMux
+	isDraining atomic.Bool
 
-	logger *slog.Logger
+	logger   *slog.Logger
+	logLevel slog.LevelVar
 	// failureLog keeps an outage from flooding the log. The metrics count every failure.
-	failureLog rate.Sometimes
-	registry   *prometheus.Registry
-	metrics    *metrics
+	failureLog    rate.Sometimes
+	registry      *prometheus.Registry
+	metrics       *metrics
+	policyMetrics *scheduler.Metrics
 }
 
 // Opener returns the connector of a source entry.
@@ -47,91 +56,92 @@ type Opener = func(*config.Source, source.Environment) (source.Connector, error)
 
 // New reads the credentials and opens the connectors, without any I/O with a source. logOutput receives JSON Lines.
 func New(settings *config.Gateway, open Opener, version string, logOutput io.Writer) (*Gateway, error) {
-	var logLevel slog.Level
-	_ = logLevel.UnmarshalText([]byte(settings.LogLevel)) // The configuration is validated.
 	g := &Gateway{
-		settings: settings, upstreamByName: map[string]*upstream{}, registry: daemon.NewRegistry(version),
-		logger:     daemon.NewLogger(logOutput, logLevel),
-		bodyBudget: newBodyBudget(int64(settings.MemoryLimit)),
-		failureLog: rate.Sometimes{Interval: time.Second},
+		open: open, initialFiles: daemon.FileSet{}, registry: daemon.NewRegistry(version),
+		bodyBudget: newBodyBudget(int64(settings.MemoryLimit)), failureLog: rate.Sometimes{Interval: time.Second},
 	}
-	var err error
-	g.access, err = loadAccess(settings)
+	g.logger, g.limiter = daemon.NewLogger(logOutput, &g.logLevel), limiter.New(int64(settings.MemoryLimit), g.registry)
+	g.metrics, g.policyMetrics, g.routes = newMetrics(g.registry), scheduler.NewMetrics(g.registry), g.buildRoutes()
+	first, err := g.buildGeneration(settings, &generation{}, g.initialFiles)
 	if err != nil {
 		return nil, err
 	}
-	g.limiter, g.metrics, g.routes = limiter.New(int64(settings.MemoryLimit), g.registry), newMetrics(g.registry), g.buildRoutes()
-	environment, policyMetrics := source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout}, scheduler.NewMetrics(g.registry)
-	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(int64(settings.MemoryLimit), false)
-	for index := range settings.Sources {
-		entry := &settings.Sources[index]
-		connector, err := open(entry, environment)
-		if err != nil {
-			g.Close()
-			return nil, err
-		}
-		g.upstreamByName[entry.Name] = &upstream{
-			name: entry.Name, connector: connector, capabilities: connector.Capabilities(), policy: scheduler.New(entry, environment, policyMetrics),
-			metrics: g.metrics.bindSource(entry.Name),
-		}
-		g.upstreamByName[entry.Name].policy.AdoptConnectionLimit(connector)
-	}
+	g.activate(first)
+	g.registry.MustRegister(health.Collector(g.listWatchers))
 	return g, nil
 }
 
-// Close releases the connections to the sources.
-func (g *Gateway) Close() {
-	for _, target := range g.upstreamByName {
-		_ = target.connector.Close() // Connectors only read, so a failed close loses nothing.
+func (g *Gateway) listWatchers() (watchers []*health.Watcher) {
+	for _, target := range g.current.Load().upstreamByName {
+		watchers = append(watchers, target.watcher)
 	}
+	return watchers
 }
 
-// Run serves on the configured address until ctx is done, then drains. It changes settings of the whole process:
-// the garbage collector's, the handling of SIGPIPE and SIGHUP, and the core dump limit.
-func (g *Gateway) Run(ctx context.Context) error {
+// Close releases the connections to the sources.
+func (g *Gateway) Close() { g.current.Load().close(nil) }
+
+// Run serves on the configured address until ctx is done, then drains. It reloads the file at configPath, whose content before
+// New is in files. It changes settings of the whole process: the garbage collector's, the handling of SIGPIPE and SIGHUP, and
+// the core dump limit.
+func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileSet) (err error) {
 	if err := daemon.DisableCoreDumps(); err != nil {
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
 	daemon.HandleBrokenPipes()
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	defer close(hangups)
 	defer signal.Stop(hangups)
-	go func() {
-		for range hangups {
-			g.logger.Warn("SIGHUP has no effect; restart the gateway to load changed files")
-		}
-	}()
-	if warning := g.settings.MemoryLimitWarning; warning != "" {
+	first := g.current.Load()
+	if warning := first.settings.MemoryLimitWarning; warning != "" {
 		g.logger.Warn(warning)
 	}
-	daemon.TuneGarbageCollector(int64(g.settings.MemoryLimit))
-	listener, err := net.Listen("tcp", g.settings.Listen)
+	daemon.TuneGarbageCollector(int64(first.settings.MemoryLimit))
+	if g.gate, err = admission.New(g.registry); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", first.settings.Listen)
 	if err != nil {
 		return err
 	}
-	return g.Serve(ctx, listener)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	g.limiter.TrackProcess(ctx)
+	first.start(true)
+	files.Merge(g.initialFiles)
+	watcher.Go(func() { g.watchFiles(ctx, configPath, files, hangups) })
+	return g.serveListener(ctx, listener)
 }
 
-// Serve serves on listener until ctx is done, then drains and closes it.
+// Serve is Run for a gateway that shares its process, and so neither reloads, sheds load nor probes. It closes listener.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	defer listener.Close()
-	warmingContext, stopWarming := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopWarming()
-	for _, target := range g.upstreamByName {
-		if warmer, ok := source.As[source.Warmer](target.connector); ok {
-			go warmer.KeepWarm(warmingContext)
+	first := g.current.Load()
+	first.start(false)
+	defer func() {
+		for _, target := range first.upstreamByName {
+			target.stop()
 		}
+	}()
+	return g.serveListener(ctx, listener)
+}
+
+func (g *Gateway) serveListener(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	first := g.current.Load()
+	var tlsConfig *tls.Config
+	if first.access.tlsConfig != nil {
+		tlsConfig = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return g.current.Load().access.tlsConfig, nil
+		}}
 	}
-	g.logger.Info("listening", "address", listener.Addr().String(), "tls", g.access.tlsConfig != nil, "source_count", len(g.upstreamByName))
-	server := daemon.NewHTTPServer(g, g.access.tlsConfig, g.logger)
+	g.logger.Info("listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "source_count", len(first.upstreamByName))
+	server := daemon.NewHTTPServer(g, tlsConfig, g.logger)
 	if err := server.Serve(ctx, listener); err != nil {
 		return err
 	}
 	g.isDraining.Store(true)
-	return server.Drain(listener, g.settings.DrainDelay, g.getMaxReplyDuration())
-}
-
-func (g *Gateway) getMaxReplyDuration() time.Duration {
-	return max(MaxReplyDuration, g.settings.SourceTimeout)
+	last := g.current.Load()
+	return server.Drain(listener, last.settings.DrainDelay, last.getMaxReplyDuration())
 }

@@ -32,20 +32,33 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 			writeProblem(writer, api.NewProblem(api.CodeOverloaded, "the gateway is draining"))
 		}
 	})
-	routes.Handle("GET /metrics", g.requireAccess(promhttp.HandlerFor(g.registry, promhttp.HandlerOpts{})))
-	routes.Handle("POST /"+site.Path, g.requireAccess(http.HandlerFunc(g.serveSite)))
+	metricsHandler := promhttp.HandlerFor(g.registry, promhttp.HandlerOpts{})
+	routes.Handle("GET /metrics", g.requireAccess(func(writer http.ResponseWriter, request *http.Request, _ *generation) {
+		metricsHandler.ServeHTTP(writer, request)
+	}))
+	routes.Handle("GET /v1/sources/health", g.requireAccess(serveSourceHealth))
+	routes.Handle("POST /"+site.Path, g.requireAccess(g.serveSite))
 	for endpoint, handler := range map[string]http.Handler{
-		"search":    http.HandlerFunc(refuseEarlierProtocol),
-		"search/v2": http.HandlerFunc(refuseEarlierProtocol),
-		"count":     g.buildCountHandler(),
+		"search":    g.requireAccess(refuseEarlierProtocol),
+		"search/v2": g.requireAccess(refuseEarlierProtocol),
+		"count":     g.buildHandler(countMatches),
 		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
 		"content":   g.buildHandler(openContent),
 		"values":    g.buildHandler(listValues),
-		"describe":  g.buildHandler(limitDuration(describeSource, g.settings.SourceTimeout)),
+		"describe":  g.buildHandler(describeSource),
 	} {
-		routes.Handle("POST /{source}/"+endpoint, g.requireAccess(handler))
+		routes.Handle("POST /{source}/"+endpoint, handler)
 	}
 	return routes
+}
+
+func serveSourceHealth(writer http.ResponseWriter, _ *http.Request, current *generation) {
+	list := api.SourceHealthList{Sources: []api.SourceHealth{}}
+	for index := range current.settings.Sources {
+		list.Sources = append(list.Sources, current.upstreamByName[current.settings.Sources[index].Name].poller.GetHealth())
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(list) // The client has gone.
 }
 
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -54,26 +67,38 @@ func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	writer.Header().Set("Cache-Control", "no-store")
 	// It fails only for a writer that is not a connection.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(g.settings.SourceTimeout + writeTimeout))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(g.current.Load().settings.SourceTimeout + writeTimeout))
 	g.routes.ServeHTTP(writer, request)
 }
 
-func (g *Gateway) requireAccess(next http.Handler) http.Handler {
+// requireAccess passes the requests with valid credentials to next, with the generation that stays open until it returns.
+func (g *Gateway) requireAccess(next func(http.ResponseWriter, *http.Request, *generation)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if problem := g.access.checkRequest(request); problem != nil {
+		current := g.acquireGeneration()
+		defer current.usage.RUnlock()
+		if problem := current.access.checkRequest(request); problem != nil {
 			g.metrics.deniedRequests.Inc()
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeProblem(writer, problem)
 			return
 		}
-		next.ServeHTTP(writer, request)
+		next(writer, request, current)
 	})
 }
 
+// waitForProcessor returns the caller of request once the process has CPU for it, before its body is read.
+func (g *Gateway) waitForProcessor(request *http.Request) (host string, _ error) {
+	host, _, _ = net.SplitHostPort(request.RemoteAddr)
+	if g.gate == nil {
+		return host, nil
+	}
+	return host, g.gate.Admit(request.Context(), host)
+}
+
 func (g *Gateway) buildHandler(operate operation) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return g.requireAccess(func(writer http.ResponseWriter, request *http.Request, current *generation) {
 		name := request.PathValue("source")
-		target := g.upstreamByName[name]
+		target := current.upstreamByName[name]
 		if target == nil {
 			problem := api.NewProblem(api.CodeNotFound, "no source is named %.64q; check the path of url", name)
 			problem.Sources = []api.SourceFailure{{Code: api.SourceReconfigured, Detail: problem.Detail}}
@@ -81,7 +106,10 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 			return
 		}
 		start, code := time.Now(), "ok"
-		x := &exchange{upstream: target, writer: writer, isHTTP10: !request.ProtoAtLeast(1, 1)}
+		x := &exchange{
+			generation: current, upstream: target, writer: writer, isHTTP10: !request.ProtoAtLeast(1, 1),
+			acceptsHeartbeat: request.Header.Get(native.GatewayHeartbeatHeader) != "",
+		}
 		err := g.serveSource(x, request, operate)
 		switch {
 		case request.Context().Err() != nil:
@@ -101,6 +129,10 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 
 // serveSource writes a reply, or returns an error. Unless that is errBodyCut, it has written at most a heartbeat.
 func (g *Gateway) serveSource(x *exchange, request *http.Request, operate operation) (err error) {
+	callerID, err := g.waitForProcessor(request)
+	if err != nil {
+		return err
+	}
 	request = new(*request) // The body is replaced, and net/http inspects the original.
 	releaseBody, err := g.bodyBudget.reserveBody(request)
 	if err != nil {
@@ -114,7 +146,6 @@ func (g *Gateway) serveSource(x *exchange, request *http.Request, operate operat
 	var ctx context.Context
 	ctx, x.cancel = context.WithCancel(request.Context())
 	defer x.cancel()
-	callerID, _, _ := net.SplitHostPort(request.RemoteAddr)
 	if err := x.admit(ctx, g.limiter, callerID); err != nil {
 		return err
 	}
@@ -143,33 +174,15 @@ func (g *Gateway) writeFailure(x *exchange, err error) (code string) {
 	return code
 }
 
-func limitDuration(operate operation, timeout time.Duration) operation {
-	return func(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return operate(ctx, x)
-	}
-}
-
-// buildCountHandler sends a heartbeat only to a client that can read a late problem.
-func (g *Gateway) buildCountHandler() http.Handler {
-	withoutHeartbeat := g.buildHandler(limitDuration(countMatches, g.settings.SourceTimeout))
-	withHeartbeat := g.buildHandler(limitDuration(countWithHeartbeat, g.getMaxReplyDuration()))
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Header.Get(native.GatewayHeartbeatHeader) == "" {
-			withoutHeartbeat.ServeHTTP(writer, request)
-		} else {
-			withHeartbeat.ServeHTTP(writer, request)
-		}
-	})
-}
-
-func countWithHeartbeat(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
-	x.heartbeat.start(x.writer)
-	return countMatches(ctx, x)
-}
-
+// countMatches sends a heartbeat only to a client that can read a late problem.
 func countMatches(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	timeout := x.generation.settings.SourceTimeout
+	if x.acceptsHeartbeat {
+		x.heartbeat.start(x.writer)
+		timeout = x.generation.getMaxReplyDuration()
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	count, err := x.count(ctx)
 	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(count) }, err
 }

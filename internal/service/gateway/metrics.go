@@ -13,6 +13,7 @@ type metrics struct {
 	requests, scannedRows, sentRows *prometheus.CounterVec
 	durations                       *prometheus.HistogramVec
 	deniedRequests, siteRequests    prometheus.Counter
+	reloadStatus                    prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -29,6 +30,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}, []string{"source"}),
 		deniedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedsearch_gateway_denied_requests_total", Help: "Requests without valid credentials.",
+		}),
+		reloadStatus: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "fedsearch_config_last_reload_successful", Help: "0 while the gateway serves an old configuration because the files are invalid.",
 		}),
 		siteRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "fedsearch_gateway_site_requests_total", Help: "Requests for rows, each of which may read several sources.",

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -33,6 +33,7 @@ var frameBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // siteReply is the reply to one site.Request.
 type siteReply struct {
 	gateway           *Gateway
+	generation        *generation
 	request           *site.Request
 	ctx               context.Context //nolint:containedctx // A reply lives for one request.
 	cancel            context.CancelFunc
@@ -54,8 +55,8 @@ type siteReply struct {
 }
 
 // serveSite serves POST /_site.
-func (g *Gateway) serveSite(writer http.ResponseWriter, httpRequest *http.Request) {
-	err := g.replyToSite(writer, new(*httpRequest)) // The body is replaced, and net/http inspects the original.
+func (g *Gateway) serveSite(writer http.ResponseWriter, httpRequest *http.Request, current *generation) {
+	err := g.replyToSite(writer, new(*httpRequest), current) // The body is replaced, and net/http inspects the original.
 	switch {
 	case err == nil:
 	case httpRequest.Context().Err() != nil:
@@ -67,7 +68,11 @@ func (g *Gateway) serveSite(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 // replyToSite writes a reply, or returns an error before it has written anything.
-func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Request) error {
+func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Request, current *generation) error {
+	host, err := g.waitForProcessor(httpRequest)
+	if err != nil {
+		return err
+	}
 	releaseBody, err := g.bodyBudget.reserveBody(httpRequest)
 	if err != nil {
 		return err
@@ -82,7 +87,6 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 		return api.NewProblem(api.CodeInvalidRequest, "%v", err)
 	}
 	g.metrics.siteRequests.Inc()
-	host, _, _ := net.SplitHostPort(httpRequest.RemoteAddr)
 	callerID := host + " " + strconv.FormatUint(request.CallerHash, 36)
 	class, overheadBytes, rowBytes := estimateLease(request)
 	lease, err := g.limiter.Admit(httpRequest.Context(), callerID, class, overheadBytes+rowBytes)
@@ -90,13 +94,25 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 		return err
 	}
 	defer lease.Release()
-	reply := &siteReply{gateway: g, request: request, writer: writer, openCount: len(request.Streams)}
+	reply := &siteReply{gateway: g, generation: current, request: request, writer: writer, openCount: len(request.Streams)}
 	reply.ctx, reply.cancel = context.WithCancel(httpRequest.Context())
 	defer reply.cancel()
 	writer.Header().Set("Content-Type", native.SiteMediaType)
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
 	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))
+	if g.gate != nil {
+		g.gate.RecordCost(host, reply.estimateCost())
+	}
 	return nil
+}
+
+// estimateCost returns the CPU time of a reply that has ended.
+func (r *siteReply) estimateCost() time.Duration {
+	replyCount, rowCount := 0, int64(0)
+	for index := range r.streams {
+		replyCount, rowCount = replyCount+r.streams[index].replyCount, rowCount+r.streams[index].sent.RowCount
+	}
+	return admission.EstimateCost(replyCount, rowCount)
 }
 
 // estimateLease returns the class of request, and its memory without and for its first rows.
@@ -114,7 +130,7 @@ func estimateLease(request *site.Request) (class limiter.Class, overheadBytes, r
 
 // serveStreams runs the streams side by side, and returns once all have ended.
 func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
-	settings, request := r.gateway.settings, r.request
+	settings, request := r.generation.settings, r.request
 	r.maxMatchlessCount = settings.MaxScanRequests
 	r.relay = site.NewDispatcher(r.ctx, site.Options{CallerID: callerID, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger})
 	r.streams = make([]siteStream, len(request.Streams))
@@ -122,7 +138,7 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	for index := range r.streams {
 		asked, current := &request.Streams[index], &r.streams[index]
 		*current = siteStream{
-			reply: r, index: index, asked: asked, upstream: r.gateway.upstreamByName[asked.SourceName], format: asked.StreamFormat,
+			reply: r, index: index, asked: asked, upstream: r.generation.upstreamByName[asked.SourceName], format: asked.StreamFormat,
 		}
 		current.transport = transport{usage: usage, maxRetainedBytes: asked.MaxRetainedBytes, call: scheduler.Call{
 			Caller: callerID, Class: asked.Class, AllowIncomplete: request.AllowIncomplete, HasTimedOut: asked.HasTimedOut,
@@ -217,7 +233,7 @@ func (r *siteReply) sendHeartbeat() {
 }
 
 // refuseEarlierProtocol answers the search requests of earlier releases.
-func refuseEarlierProtocol(writer http.ResponseWriter, _ *http.Request) {
+func refuseEarlierProtocol(writer http.ResponseWriter, _ *http.Request, _ *generation) {
 	writeProblem(writer, api.NewProblem(api.CodeInvalidRequest,
 		"the request has a protocol version before %d: %v; upgrade the node", site.Version, site.ErrVersion))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -118,6 +119,9 @@ func (s *siteStream) openReader() (err error) {
 // serveDemand sends batches until demand is served, or the stream has had its share of one reply.
 func (s *siteStream) serveDemand(ctx context.Context, demand iterator.Demand) error {
 	for s.sent.CountMissingRows(&demand) > 0 && !s.hasReachedLimit() {
+		if gate := s.reply.gateway.gate; gate != nil && s.asked.Class == scheduler.ClassBackground {
+			gate.PauseStream(ctx)
+		}
 		batch, err := s.reader.Next(ctx, demand)
 		if err != nil {
 			return cmp.Or(s.checkStreamFormat(false), err) // A changed format explains the failure.

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"net/http"
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/service/daemon"
+	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -24,16 +27,27 @@ type upstream struct {
 	capabilities source.Capabilities
 	policy       *scheduler.Policy
 	metrics      *sourceMetrics
+	watcher      *health.Watcher
+	poller       *health.Poller
+	// stop ends the warming and the polling. It is nil before they start.
+	stop context.CancelFunc
+
+	// A reload keeps the upstream while these are unchanged. files holds the credentials that the connector has read.
+	settingsDigest [sha256.Size]byte
+	environment    source.Environment
+	files          daemon.FileSet
 }
 
 // exchange is one admitted request to an endpoint of an upstream.
 type exchange struct {
 	transport
-	upstream *upstream
-	request  *request
-	writer   http.ResponseWriter
+	generation *generation
+	upstream   *upstream
+	request    *request
+	writer     http.ResponseWriter
 	// isHTTP10 means that the response has no chunks, so that a cut looks like its end.
-	isHTTP10 bool
+	isHTTP10         bool
+	acceptsHeartbeat bool
 	// cancel ends the context of the request.
 	cancel    context.CancelFunc
 	heartbeat heartbeat

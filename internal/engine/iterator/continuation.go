@@ -1,5 +1,7 @@
 package iterator
 
+import "github.com/fedsearch/fedsearch/internal/base/cursorpack"
+
 // Continuation is a point between two rows of a stream. The zero value is its start. Only this package reads the bytes
 // of Position and Hint, so a token and the site protocol copy them, and a page decodes only those that it reads.
 type Continuation struct {
@@ -26,6 +28,8 @@ const (
 	KindKeyless
 	// KindGatewayCursor is a cursor of a gateway of an earlier release, which only that source's gateway can convert.
 	KindGatewayCursor
+	// KindMixed is KindKeyed beside rows without a key, in a stream that is read by cursors alone.
+	KindMixed
 )
 
 // kindMask selects the Kind in the first byte of a Position. The other bits belong to that kind.
@@ -64,6 +68,10 @@ func (c Continuation) Shorten(detail Detail) Continuation {
 		c.Hint = shortenKeysetHint(c.Hint, detail)
 	case kind == KindKeyed:
 		c.Position, c.Hint = shortenKeyedPosition(&c, detail), shortenHint(&c, detail)
+	case kind == KindKeyless:
+		c.Position, c.Hint = shortenAnchorPosition(&c, detail), shortenHint(&c, detail)
+	case kind == KindMixed:
+		c.Position, c.Hint = shortenMixedPosition(&c, detail), shortenHint(&c, detail)
 	default:
 		c.Hint = shortenHint(&c, detail)
 	}
@@ -74,7 +82,6 @@ func (c Continuation) Shorten(detail Detail) Continuation {
 // It holds for 268 million rows, unless some are marked or a search is in progress. For ClassSeekable it holds only at
 // DetailMinimal. maxCursorBytes and maxIDBytes are those that the source declares.
 func GetMaxBytes(method Method, detail Detail, maxCursorBytes, maxIDBytes int) int {
-	const minimalBytes = 8
 	switch {
 	case method.Class == ClassKeyset && detail >= DetailGuarded:
 		return maxKeysetPositionBytes
@@ -84,8 +91,18 @@ func GetMaxBytes(method Method, detail Detail, maxCursorBytes, maxIDBytes int) i
 		return maxMinimalKeyedBytes
 	case method.Class == ClassSeekable:
 		return maxHintedKeyedBytes
-	case detail >= DetailGuarded:
-		return minimalBytes
+	case detail == DetailMinimal:
+		return maxMinimalAnchorBytes
 	}
-	return minimalBytes + 2 + maxCursorBytes + maxIDBytes
+	byteCount := maxHintedAnchorBytes
+	if method.HasKey {
+		byteCount = maxHintedKeyedBytes
+	}
+	switch {
+	case detail >= DetailGuarded:
+		return byteCount
+	case method.IsOrderedByID(): // The id takes the space of the content and the successor.
+		byteCount += (cursorpack.GetMaxWidth(maxIDBytes)+7)/8 - 2
+	}
+	return byteCount + getMaxHintBytes(&method, maxCursorBytes)
 }

@@ -96,7 +96,7 @@ func (r *cursorReader) restoreBuffer(then func() (*Batch, error)) (*Batch, error
 func (r *cursorReader) getWindow(rowCount int) window {
 	hint := &r.hint
 	rows := window{
-		rows: r.buffer.rows[:rowCount], from: hint.from, expectedCut: hint.skip,
+		rows: r.buffer.rows[:rowCount], from: hint.from, firstIndex: hint.index, expectedCut: hint.skip,
 		isSearch: hint.stage != stageNone, isWholeSearch: hint.stage >= stageBisected,
 	}
 	switch {

@@ -210,10 +210,13 @@ func shortenHint(c *Continuation, detail Detail) string {
 }
 
 // getMaxHintBytes returns the length of a Hint at DetailHinted, unless its stream is stalled or has a range, or its
-// cursor lags by over 6 rows.
+// cursor lags by over 3 rows.
 func getMaxHintBytes(method *Method, maxCursorBytes int) int {
-	const flagWidth, skipWidth = 5, 7
-	if method.IsAddressable() {
+	const flagWidth, skipWidth = 5, 5
+	switch {
+	case method.IsAddressable() && !method.HasKey: // Its position holds the index.
+		return 0
+	case method.IsAddressable():
 		return (flagWidth + bitstream.SizeWidth + 32 + 7) / 8
 	}
 	return (flagWidth + skipWidth + cursorpack.GetMaxWidth(maxCursorBytes) + 7) / 8

@@ -26,7 +26,7 @@ type repeatDetector interface {
 	// rateJoin says what is known of rows, which follow the position in a reply that holds no consumed row. isLast is true
 	// if no row follows them.
 	rateJoin(rows []ScannedRow, isLast bool) joinRating
-	// suspectRow has the next search compare every consumed row with row. If it finds it, locate fails with cursor_loop.
+	// suspectRow has the next search compare every consumed row with row. rateJoin then gives the result.
 	suspectRow(row *ScannedRow)
 	// findRankRepeat returns the index of the first of rows, which follow the position, that repeats the greatest rank of
 	// its epoch, or -1. acceptRankRepeat then says whether that row may be delivered.
@@ -51,6 +51,8 @@ const (
 	// joinNeedsRows means that they may be among them, and are too few to tell.
 	joinNeedsRows
 	joinIsSuspect
+	// joinRepeats means that a search has found the first of them among the consumed rows.
+	joinRepeats
 )
 
 // checkRepeats continues with then unless the rows after found.cut may be consumed ones. located is the proof before them.
@@ -65,6 +67,9 @@ func (r *cursorReader) checkRepeats(read *pendingRead, located proof, found *loc
 		return checkRanks()
 	}
 	rating := detector.rateJoin(rows, !reply.NextCursor.Valid)
+	if rating == joinRepeats {
+		return nil, newLeadBackError()
+	}
 	return r.lookAheadOfJoin(reply, detector, rating, func(isNew bool) (*Batch, error) {
 		if isNew {
 			return checkRanks()

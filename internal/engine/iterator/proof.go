@@ -75,6 +75,8 @@ type window struct {
 	// isWholeSearch is true if that search has begun at the start of the selection, or at a row for which precedes
 	// holds. outcomeMissed then starts it again, a bounded number of times, and fails with source_changed after that.
 	isWholeSearch bool
+	// firstIndex is the number of rows before the window in an addressable stream.
+	firstIndex int64
 	// expectedCut is the number of the rows that are consumed if the source has not changed. It is no evidence.
 	expectedCut int64
 }

@@ -1,0 +1,330 @@
+package iterator
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// In a stream without any order, insertions and deletions shift the anchor, and an edit can move it past other rows. To go
+// on from a moved anchor would skip or repeat those. So the position is accepted only in these cases:
+//
+//  1. The anchor is at its expected index, beside the rows that it was beside.
+//  2. It is unedited, and still precedes its successor.
+//  3. It is unedited and still follows its predecessors, it has not passed its successor, and no consumed row follows it.
+//  4. It is missing, and the successor directly follows the predecessors.
+//
+// If a search from the first row finds none of them, the page fails with source_changed.
+
+const (
+	// minSearchExcess is the least number of rows beyond the expected index that a search from the first row reads.
+	minSearchExcess = 10_000
+	// hashMargin is the number of bits by which a match must exceed the number of indexes at which it is looked for.
+	hashMargin = 14
+	// predecessorRunLength is the number of fingerprints that identify the rows before an anchor.
+	predecessorRunLength = 12
+	// followingRowCount is the number of rows after a doubtful anchor that are read, and maxShuffledRows the number that
+	// is compared with the consumed ones.
+	followingRowCount, maxShuffledRows = 6, 24
+)
+
+// anchorLocator compares one window with a position.
+type anchorLocator struct {
+	*anchorProof
+	*window
+}
+
+func (p *anchorProof) locate(rows *window) (location, error) {
+	l := anchorLocator{anchorProof: p, window: rows}
+	if p.contract.IsOrderedByID() {
+		if p.keptTrends = keepTrends(p.getDeclaredTrends(), rows.rows); p.keptTrends == 0 {
+			return missed, p.newIDOrderError()
+		}
+	}
+	found, err := l.findCut()
+	if err == nil && found.outcome == outcomeFound && !p.contract.IsOrderedByID() && hasDuplicates(rows.rows[max(found.cut-1, 0):]) {
+		return missed, newLeadBackError()
+	}
+	return found, err
+}
+
+func (p *anchorProof) newIDOrderError() error {
+	return source.Errorf(api.SourceCursorLoop, "row %d or one near it is out of the order that ordered_by declares", p.rowCount+1)
+}
+
+func (l *anchorLocator) findCut() (location, error) {
+	switch {
+	case l.start == startAfterAnchor:
+		if l.canCompareRows() && len(l.rows) > 0 && l.leadsBack(&ScannedRow{ID: l.lastID}, &l.rows[0]) {
+			return missed, l.newIDOrderError()
+		}
+		return location{}, nil
+	case l.rowCount == 0:
+		return l.locateFirstRow(), nil
+	case l.canCompareRows():
+		return l.locateByID(), nil
+	}
+	index := l.findAnchor()
+	if found, isDecided := l.locateByAnchor(index); isDecided {
+		return found, nil
+	}
+	if found, isDecided := l.locateBySuccessor(); isDecided {
+		return found, nil
+	}
+	return l.continueSearch(index >= 0)
+}
+
+// locateFirstRow finds the first row with at least startKey.
+func (l *anchorLocator) locateFirstRow() location {
+	cut := slices.IndexFunc(l.rows, func(row ScannedRow) bool { return row.Key.Compare(l.startKey) >= 0 })
+	switch {
+	case cut < 0 && !l.isLast:
+		return location{outcome: outcomeAhead, firstEvidence: len(l.rows)}
+	case cut < 0:
+		cut = len(l.rows)
+	}
+	if cut == 0 && l.start != startOfSelection {
+		return missed
+	}
+	return location{cut: cut, firstEvidence: max(cut-1, 0)}
+}
+
+// locateByID finds the last row whose id does not follow that of the anchor.
+func (l *anchorLocator) locateByID() location {
+	cut := sort.Search(len(l.rows), func(index int) bool { return l.isIDBefore(l.lastID, l.rows[index].ID) })
+	hasAnchor := cut > 0 && l.rows[cut-1].ID == l.lastID
+	switch {
+	case hasAnchor:
+	case cut == len(l.rows) && !l.isLast:
+		return location{outcome: outcomeAhead, firstEvidence: len(l.rows)}
+	case l.start == startOfSelection:
+	// If no row follows, either the remaining rows and the anchor were deleted, or the cursor is wrong.
+	case cut == 0, cut == len(l.rows) && !l.isWholeSearch:
+		return missed
+	}
+	l.updateRowCount(cut)
+	return location{cut: cut, firstEvidence: max(cut-1, 0), hasAnchor: hasAnchor}
+}
+
+// updateRowCount makes rowCount the index of cut in the stream, if that is known.
+func (l *anchorLocator) updateRowCount(cut int) {
+	switch {
+	case l.contract.IsAddressable() || l.start == startOfSelection:
+		l.rowCount = max(l.firstIndex+int64(cut), 1)
+	case l.isWholeSearch:
+		l.rowCount = max(l.rowCount+l.getShift(cut), 1)
+	}
+}
+
+func (l *anchorLocator) getShift(cut int) int64 { return int64(cut) - l.expectedCut }
+
+// findAnchor returns the index of the anchor, or -1. A short hash counts only near the expected index, or beside known rows.
+func (l *anchorLocator) findAnchor() int {
+	if cut := l.expectedCut; cut > 0 && cut <= int64(len(l.rows)) && l.anchor.matches(&l.rows[cut-1]) {
+		return int(cut) - 1
+	}
+	for index := range l.rows {
+		if !l.anchor.matches(&l.rows[index]) {
+			continue
+		}
+		width, shift := int(l.anchor.width), l.getShift(index+1)
+		if l.content != 0 && !l.isEdited(index) {
+			width += 7
+		}
+		if l.precedesSuccessor(index+1) || index > 0 && l.predecessor.matches(&l.rows[index-1]) {
+			width += shortHashWidth
+		}
+		if max(shift, -shift) <= 1<<(width-hashMargin) {
+			return index
+		}
+	}
+	return -1
+}
+
+func (l *anchorLocator) isEdited(index int) bool {
+	return l.content != 0 && uint8(l.rows[index].ContentHash) != l.content
+}
+
+func (l *anchorLocator) precedesSuccessor(cut int) bool {
+	return cut < len(l.rows) && l.successor.matches(&l.rows[cut])
+}
+
+// hasOtherSuccessor reports whether the row at cut is known not to be the one that followed the anchor.
+func (l *anchorLocator) hasOtherSuccessor(cut int) bool {
+	return l.successor.isKnown() && !l.precedesSuccessor(cut) && (cut < len(l.rows) || l.isLast)
+}
+
+// followsPredecessors reports whether the rows before index, up to maxCount of them, are those that preceded the anchor.
+func (l *anchorLocator) followsPredecessors(index, maxCount int) bool {
+	if index > 0 && l.predecessor.isKnown() && !l.predecessor.matches(&l.rows[index-1]) {
+		return false
+	}
+	return l.history[:max(len(l.history)-1, 0)].hasSameEnd(newHistory(l.rows[max(index-maxCount, 0):index]))
+}
+
+// lacksPredecessors reports whether a search would show more of the known rows before index, up to maxCount.
+func (l *anchorLocator) lacksPredecessors(index, maxCount int) bool {
+	knownCount := max(len(l.history)-1, min(int(l.predecessor.width), 1))
+	return index < min(knownCount, maxCount) && l.start != startOfSelection && !l.isWholeSearch
+}
+
+// precedesConsumedRows reports whether the predecessor, or a run of the history, follows cut.
+func (l *anchorLocator) precedesConsumedRows(cut int) bool {
+	following := l.rows[cut:min(cut+maxShuffledRows, len(l.rows))]
+	return l.predecessor.find(following) >= 0 ||
+		len(following) >= followingRowCount && l.history.truncate(trendHistoryLength).contains(newHistory(following[:followingRowCount]))
+}
+
+// needRows asks for further rows, and keeps those that lead up to cut.
+func needRows(cut int) location {
+	return location{outcome: outcomeAhead, firstEvidence: max(cut-trendHistoryLength, 0)}
+}
+
+// locateByAnchor applies the cases 1 to 3 to the anchor at index, which may be -1.
+func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
+	cut := index + 1
+	shift := l.getShift(cut)
+	switch {
+	case index < 0:
+		return missed, false
+	case l.contract.Class != ClassUnordered: // Its rows cannot move.
+		return l.accept(cut), true
+	case shift == 0 && (l.precedesSuccessor(cut) || !l.hasOtherSuccessor(cut) && l.followsPredecessors(index, predecessorRunLength)):
+		return l.accept(cut), true
+	case shift == 0 && !l.isSearch:
+		// The stored cursor still leads here. If it holds a key, a search can find the anchor at another index.
+		l.content, l.wasReached = uint8(l.rows[index].ContentHash), !l.contract.IsAddressable()
+	case l.isEdited(index):
+		return missed, false
+	}
+	switch {
+	case l.precedesSuccessor(cut):
+		return l.locateShiftedAnchor(cut)
+	case len(l.rows)-cut < followingRowCount && !l.isLast:
+		return needRows(cut), true
+	}
+	return l.locateDetachedAnchor(index)
+}
+
+// locateDetachedAnchor applies case 3.
+func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided bool) {
+	cut, comparedCount := index+1, predecessorRunLength
+	isLate, hasOtherSuccessor := l.getShift(cut) > 0, l.hasOtherSuccessor(cut)
+	if isLate && !hasOtherSuccessor { // Without a successor, only the rows before a block show that it has moved.
+		comparedCount = trendHistoryLength - 1
+	}
+	hasPassedSuccessor := l.hasPassedSuccessor || l.isSuccessorAmong(l.rows[:index], l.expectedCut)
+	switch {
+	case hasPassedSuccessor, !l.followsPredecessors(index, comparedCount), l.precedesConsumedRows(cut):
+		return missed, false
+	case l.lacksPredecessors(index, comparedCount), isLate && hasOtherSuccessor && l.start != startOfSelection && !l.isWholeSearch:
+		return missed, true
+	}
+	return l.locateShiftedAnchor(cut)
+}
+
+// locateShiftedAnchor accepts the anchor before cut, unless it has moved by more rows than the stream has otherwise. A bulk
+// edit can move the consumed rows to the end together with the successor. The replies then equal those after an insertion
+// into a shorter stream, so the explanation that changes fewer rows decides.
+func (l *anchorLocator) locateShiftedAnchor(cut int) (_ location, isDecided bool) {
+	maxFollowingCount := min(l.getShift(cut)-l.rowCount, l.contract.getNearbyRows())
+	switch {
+	case l.wasReached, int64(len(l.rows)-cut) >= maxFollowingCount, l.hasOrderOfInsertions(cut):
+		return l.accept(cut), true
+	case !l.isLast:
+		return needRows(cut), true
+	}
+	return missed, false
+}
+
+// hasOrderOfInsertions reports whether the rows before cut keep an order that shows an insertion. A stream whose ids or
+// times fall has its arrivals and its edited rows at the head. A rising order counts only if it includes a row before the
+// consumed ones.
+func (l *anchorLocator) hasOrderOfInsertions(cut int) bool {
+	tested := allTrends
+	if int64(cut) <= l.rowCount {
+		tested = trends(idsFall|idBytesFall) | timesFall
+	}
+	if l.content == 0 { // An edit may have given the anchor the latest time.
+		tested &^= timesRise
+	}
+	if l.rows[0].Key == l.rows[cut-1].Key {
+		tested &^= timeTrends
+	}
+	return cut > 1 && keepTrends(tested, l.rows[:cut]) != 0
+}
+
+// locateBySuccessor applies case 4.
+func (l *anchorLocator) locateBySuccessor() (_ location, isDecided bool) {
+	if !l.predecessor.isKnown() && len(l.history) <= minComparedRows || len(l.rows) == 0 {
+		return missed, false
+	}
+	cut := l.successor.find(l.rows)
+	shift := l.getShift(cut + 1)
+	if shift == 0 && !l.isSearch && cut >= 0 {
+		l.wasReached = !l.contract.IsAddressable()
+	}
+	switch {
+	// Rows that lie further on may have been edited one by one. The anchor itself explains a shift of one.
+	case cut < 0, shift > 1 && !l.wasReached, !l.followsPredecessors(cut, predecessorRunLength):
+		return missed, false
+	case l.lacksPredecessors(cut, predecessorRunLength):
+		return missed, true
+	case cut == 0:
+		return missed, false
+	}
+	l.formerAnchor, l.history, l.predecessor = l.anchor, l.history[:max(len(l.history)-1, 0)], rowHash{}
+	found := l.accept(cut)
+	l.predecessor, found.hasAnchor = rowHash{}, false
+	if cut > 1 {
+		l.predecessor = newRowHash(l.rows[cut-2].Hash, shortHashWidth)
+	}
+	return found, true
+}
+
+// continueSearch handles a window without the position. hasAnchor is true if it holds an anchor that was rejected.
+func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
+	excess, maxExcess := l.getShift(len(l.rows)), l.contract.getNearbyRows()
+	switch {
+	case l.isWholeSearch && l.wasReached:
+		maxExcess = maxRowIndex
+	case l.isWholeSearch:
+		maxExcess = max(l.rowCount, minSearchExcess)
+	case hasAnchor || l.successor.find(l.rows) >= 0 || !l.isSearch && l.contract.IsAddressable():
+		maxExcess = -1
+	}
+	switch {
+	case !l.isLast && excess <= maxExcess:
+		return needRows(len(l.rows)), nil
+	case !l.isWholeSearch:
+		return missed, nil
+	case l.contract.Class != ClassUnordered: // The token had no space for the id, and any row may be a consumed one.
+		l.anchorPosition = anchorPosition{marksRows: true}
+		return location{outcome: outcomeMissed, firstEvidence: len(l.rows)}, nil
+	}
+	return missed, source.Errorf(api.SourceChanged,
+		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by", l.rowCount)
+}
+
+// accept returns the location after the row before cut, and replaces what the position knows of the rows around it.
+func (l *anchorLocator) accept(cut int) location {
+	successor := l.successor
+	l.updateRowCount(cut)
+	l.setAnchor(l.rows[:cut], l.rows[cut:])
+	if cut == len(l.rows) && !l.isLast && l.getShift(cut) == 0 {
+		l.successor = successor
+	}
+	if read := history("").addRows(l.rows[:cut], len(l.history)); !l.history.hasSameEnd(read) {
+		l.history = read // Rows before the anchor were inserted or deleted.
+	}
+	if l.candidate.isKnown() && l.verdict == candidateUnchecked && l.isWholeSearch {
+		if l.verdict = candidateRepeats; !l.hasPassedCandidate && l.candidate.find(l.rows[:cut]) < 0 {
+			// The candidate may lead a run of edited rows, each of which would raise the question again.
+			l.verdict, l.history = candidateIsNew, l.history.truncate(historyRunLength-1)
+		}
+	}
+	l.wasReached = false
+	return location{cut: cut, firstEvidence: cut - 1, hasAnchor: true}
+}

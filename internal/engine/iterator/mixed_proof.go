@@ -1,0 +1,316 @@
+package iterator
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/base/bitstream"
+)
+
+// mixedProof is the proof of a stream with a key whose source does not say where its rows without a readable one sort.
+// Such a row is delivered where it stands, and no key is inferred for it.
+//
+// The ties of the position are all rows between the last one with a smaller key and the first with a greater one. So a
+// row without a key counts as consumed only if a consumed row with a key follows it. If those ties have changed, they come
+// again, and every later row without a key is marked, since new rows can come to stand before it.
+type mixedProof struct {
+	mixedState
+	keyed keyedProof
+	// plainRules applies to ties that all have a key. The source orders the others by values that the stream cannot read,
+	// in the same way for each request under fixedRules, and in any way under looseRules.
+	plainRules, fixedRules, looseRules *keyedRules
+	// lastPassed is the last row with a smaller key that a search has passed.
+	lastPassed rowHash
+}
+
+// mixedState is what a mixedProof stores beside its keyedPosition.
+type mixedState struct {
+	// hasUnkeyedTies is true if a consumed tie has no key, and marksUnkeyed marks all later rows without one.
+	hasUnkeyedTies, marksUnkeyed bool
+	// trailCount and trailDigest describe the consumed rows after the last one with a key. They tie with the next key too.
+	trailCount  int64
+	trailDigest uint32
+	// hasRunStart is true if a search has found that the ties start after the row runStart, or else with the stream.
+	hasRunStart bool
+	runStart    rowHash
+}
+
+// A Position is the Kind with these flags, the fields that they name, and a Position of KindKeyed.
+const (
+	mixedHasUnkeyedTies = 1 << (3 + iota)
+	mixedMarksUnkeyed
+	mixedHasTrail
+	mixedHasRunStart
+	mixedHasRunStartRow
+
+	// maxBufferedUnkeyedRows bounds the rows without a key that a search keeps until a key shows whether they are ties.
+	maxBufferedUnkeyedRows = 1000
+)
+
+// decodeMixedProof returns the proof of stored, which has KindMixed, KindKeyed or only a key.
+func decodeMixedProof(contract *Contract, stored Continuation) (*mixedProof, error) {
+	state, inner, isValid := splitMixedPosition(stored)
+	position, err := decodeKeyedPosition(&inner)
+	if !isValid || err != nil {
+		return nil, newPositionError(&stored, "a key")
+	}
+	var rules [3]keyedRules
+	for index, base := 0, newKeyedRules(contract, &position); index < len(rules); index++ {
+		rules[index] = *base
+		rules[index].seeks, rules[index].hasMovableTies, rules[index].segment = false, false, segmentUndeclared
+	}
+	rules[1].declaresTieOrder, rules[1].hasFixedTies = false, true
+	rules[2].declaresTieOrder, rules[2].hasFixedTies = false, false
+	decoded := &mixedProof{
+		mixedState: state, keyed: keyedProof{keyedPosition: position},
+		plainRules: &rules[0], fixedRules: &rules[1], looseRules: &rules[2],
+	}
+	decoded.hasUnkeyedTies = state.hasUnkeyedTies || position.key == FirstKey && position.tieCount > 0
+	decoded.marksUnkeyed = state.marksUnkeyed || position.marksNullRows
+	decoded.selectRules(false)
+	return decoded, nil
+}
+
+// splitMixedPosition returns the state that stored has beside its position of KindKeyed.
+func splitMixedPosition(stored Continuation) (state mixedState, inner Continuation, isValid bool) {
+	if stored.GetKind() != KindMixed {
+		return state, stored, true
+	}
+	flags, rest := stored.Position[0], stored.Position[1:]
+	state.hasUnkeyedTies, state.marksUnkeyed = flags&mixedHasUnkeyedTies != 0, flags&mixedMarksUnkeyed != 0
+	if state.hasRunStart = flags&mixedHasRunStart != 0; flags&mixedHasTrail != 0 {
+		if state.trailCount, rest, isValid = cutVarint(rest); !isValid || len(rest) < digestBytes {
+			return state, stored, false
+		}
+		state.trailDigest, rest = decodeLittleEndian(rest[:digestBytes]), rest[digestBytes:]
+	}
+	if flags&mixedHasRunStartRow != 0 && len(rest) >= 4 {
+		state.runStart, rest = newRowHash(uint64(decodeLittleEndian(rest[:4])), fullHashWidth), rest[4:]
+	}
+	return state, Continuation{Key: stored.Key, Position: rest}, rest != ""
+}
+
+// encode returns the Position of s and of inner, which has KindKeyed.
+func (s *mixedState) encode(inner string) string {
+	if *s == (mixedState{}) {
+		return inner
+	}
+	var buffer [32]byte
+	encoded := append(buffer[:0], byte(KindMixed))
+	for index, isSet := range [...]bool{s.hasUnkeyedTies, s.marksUnkeyed, s.trailCount > 0, s.hasRunStart, s.runStart.isKnown()} {
+		if isSet {
+			encoded[0] |= mixedHasUnkeyedTies << index
+		}
+	}
+	if s.trailCount > 0 {
+		encoded = binary.AppendUvarint(encoded, uint64(s.trailCount))
+		encoded = binary.LittleEndian.AppendUint32(encoded, s.trailDigest)[:len(encoded)+digestBytes]
+	}
+	if s.runStart.isKnown() {
+		encoded = binary.LittleEndian.AppendUint32(encoded, s.runStart.bits)
+	}
+	return string(encoded) + inner
+}
+
+// shortenMixedPosition returns the Position of stored, which has KindMixed, with at most detail.
+func shortenMixedPosition(stored *Continuation, detail Detail) string {
+	state, inner, isValid := splitMixedPosition(*stored)
+	if !isValid {
+		return stored.Position
+	}
+	return state.encode(shortenKeyedPosition(&inner, detail))
+}
+
+// selectRules chooses the rules for the ties, and for a window that hasUnkeyedRows.
+func (p *mixedProof) selectRules(hasUnkeyedRows bool) {
+	switch p.keyed.rules = p.plainRules; {
+	case !p.hasUnkeyedTies && !hasUnkeyedRows:
+	case p.keyed.hasStableOrder():
+		p.keyed.rules = p.fixedRules
+	default:
+		p.keyed.rules = p.looseRules
+	}
+}
+
+func (p *mixedProof) clone() proof { return new(*p) }
+
+func (p *mixedProof) encodePosition() (Key, string) {
+	key, inner := p.keyed.encodePosition()
+	return key, p.mixedState.encode(inner)
+}
+
+func (p *mixedProof) codeSearch(codec *bitstream.Codec) {
+	p.keyed.codeSearch(codec)
+	if p.keyed.search.tieCount > 0 {
+		p.lastPassed.code(codec, 0)
+	}
+}
+
+func (p *mixedProof) resetSearch() {
+	p.keyed.resetSearch()
+	p.lastPassed = rowHash{}
+}
+
+func (p *mixedProof) getSelection() (_ selection, consumedCount int64) { return p.keyed.getSelection() }
+
+func (*mixedProof) canReopen() bool { return false }
+
+func (*mixedProof) canCompareRows() bool { return true }
+
+func (p *mixedProof) hasStableOrder() bool { return p.keyed.hasStableOrder() }
+
+func (p *mixedProof) countOverlapRows() int64 { return p.keyed.countOverlapRows() }
+
+func (p *mixedProof) precedes(row *ScannedRow) bool {
+	return row.Key.HasValue() && p.keyed.precedes(row)
+}
+
+func (p *mixedProof) leadsBack(earlier, later *ScannedRow) bool {
+	return earlier.Key.HasValue() && later.Key.HasValue() && p.keyed.leadsBack(earlier, later)
+}
+
+func (p *mixedProof) prepareRows(rows []ScannedRow, _ selection) (rowCount int, _ error) {
+	if index := findKeyDecrease(rows); index >= 0 {
+		return 0, newOrderError(p.plainRules.Contract, index)
+	}
+	return len(rows), nil
+}
+
+// findRunStart returns the index after the last of rows with a key below key, or 0.
+func findRunStart(rows []ScannedRow, key Key) int {
+	for index := len(rows); index > 0; index-- {
+		if rowKey := rows[index-1].Key; rowKey.HasValue() && rowKey.Compare(key) < 0 {
+			return index
+		}
+	}
+	return 0
+}
+
+// completeKeys returns rows with a key for each. Those without one take key from runStart on, up to a greater one.
+func completeKeys(rows []ScannedRow, runStart int, key Key) []ScannedRow {
+	if !slices.ContainsFunc(rows, lacksKey) {
+		return rows
+	}
+	completed, previous := slices.Clone(rows), FirstKey
+	for index := range completed {
+		if index == runStart {
+			previous = key
+		}
+		if lacksKey(completed[index]) {
+			completed[index].Key = previous
+		}
+		previous = completed[index].Key
+	}
+	return completed
+}
+
+// completeWindow returns rows as the keyed proof sees them, and the index at which the ties start.
+func (p *mixedProof) completeWindow(rows *window) (_ *window, runStart int) {
+	key := p.keyed.key
+	runStart = findRunStart(rows.rows, key)
+	// A start at a key follows the rows without one that precede the first with that key.
+	for isAtKey := key != FirstKey && p.keyed.tieCount == 0 && p.keyed.repeats == (tieRepeats{}); isAtKey; runStart++ {
+		if runStart == len(rows.rows) || !lacksKey(rows.rows[runStart]) {
+			break
+		}
+	}
+	completed := *rows
+	completed.rows = completeKeys(rows.rows, runStart, key)
+	return &completed, runStart
+}
+
+func (p *mixedProof) passRows(passed *window) {
+	completed, runStart := p.completeWindow(passed)
+	p.keyed.passRows(completed)
+	if runStart > 0 {
+		p.lastPassed = newRowHash(passed.rows[runStart-1].Hash, fullHashWidth)
+	}
+}
+
+func (p *mixedProof) locate(rows *window) (location, error) {
+	if findKeyDecrease(rows.rows) >= 0 {
+		return missed, newLeadBackError()
+	}
+	completed, runStart := p.completeWindow(rows)
+	p.selectRules(slices.ContainsFunc(rows.rows, lacksKey))
+	defer p.selectRules(false)
+	before := p.keyed
+	found, err := p.keyed.locate(completed)
+	isRestarted := p.keyed.repeats.restartCount != before.repeats.restartCount
+	ties := rows.rows[runStart:]
+	// Until a key follows them, the rows without one may precede a row with a smaller key.
+	if isOpen := !rows.isLast && len(ties) > 0 && !slices.ContainsFunc(ties, hasKey); isOpen && before.key != FirstKey &&
+		(isRestarted || err != nil || before.tieCount == 0 && !p.isAtRunStart(rows, runStart)) && rows.start != startAfterAnchor {
+		if p.keyed = before; len(ties) > maxBufferedUnkeyedRows {
+			runStart = len(rows.rows) + 1
+		}
+		return location{outcome: outcomeAhead, firstEvidence: max(runStart-1, 0)}, nil
+	}
+	if err != nil {
+		return found, err
+	}
+	return p.completeLocation(rows, completed, found, isRestarted)
+}
+
+// isAtRunStart reports whether an earlier search has found that the ties start at runStart.
+func (p *mixedProof) isAtRunStart(rows *window, runStart int) bool {
+	if runStart == 0 {
+		return p.hasRunStart && !p.runStart.isKnown() && rows.start == startOfSelection
+	}
+	return p.runStart.matches(&rows.rows[runStart-1])
+}
+
+// completeLocation updates the state for found, which the keyed proof has made of completed.
+func (p *mixedProof) completeLocation(rows, completed *window, found location, isRestarted bool) (location, error) {
+	start, end := findTies(completed.rows, p.keyed.key)
+	hasUnkeyedTies := p.hasUnkeyedTies || slices.ContainsFunc(rows.rows[start:end], lacksKey) || p.keyed.search.tieCount > 0
+	if isRestarted {
+		p.marksUnkeyed, p.trailCount, p.trailDigest = p.marksUnkeyed || hasUnkeyedTies, 0, 0
+		p.hasUnkeyedTies = p.hasUnkeyedTies && p.keyed.tieCount > 0
+	}
+	if found.outcome == outcomeMissed && p.keyed.tieCount == 0 && p.keyed.search.isWhole && start == 0 {
+		p.hasRunStart, p.runStart = true, p.lastPassed
+	}
+	if found.outcome != outcomeFound || p.keyed.rules != p.fixedRules {
+		return found, nil
+	}
+	// No id shows a cycle among these ties.
+	if p.keyed.rules = p.looseRules; p.keyed.repeatsTies(completed.rows, found.cut) {
+		return missed, newLeadBackError()
+	}
+	return found, nil
+}
+
+func (p *mixedProof) listRepeats(rows []ScannedRow) []bool {
+	mayRepeat := p.keyed.listRepeats(completeKeys(rows, 0, p.keyed.key))
+	for index := 0; index < len(rows) && p.marksUnkeyed; index++ {
+		if mayRepeat == nil {
+			mayRepeat = make([]bool, len(rows))
+		}
+		mayRepeat[index] = mayRepeat[index] || lacksKey(rows[index])
+	}
+	return mayRepeat
+}
+
+func (p *mixedProof) consumeRows(rows, _ []ScannedRow) {
+	key, trailStart := p.keyed.key, findRunStart(rows, LastKey)
+	if trailStart > 0 && rows[trailStart-1].Key != key {
+		key = rows[trailStart-1].Key
+		runStart := findRunStart(rows, key)
+		if p.keyed.keyedPosition, p.hasUnkeyedTies = p.keyed.moveTo(key), runStart == 0 && p.trailCount > 0; runStart == 0 {
+			p.keyed.tieCount, p.keyed.tieDigest = p.trailCount, p.trailDigest
+		}
+		rows, trailStart = rows[runStart:], trailStart-runStart
+	}
+	if trailStart > 0 {
+		p.trailCount, p.trailDigest = 0, 0
+	}
+	p.trailCount, p.trailDigest = p.trailCount+int64(len(rows)-trailStart), addRowsToDigest(p.trailDigest, rows[trailStart:])
+	p.hasUnkeyedTies = p.hasUnkeyedTies || slices.ContainsFunc(rows, lacksKey)
+	p.hasRunStart, p.runStart, p.lastPassed = false, rowHash{}, rowHash{}
+	if p.keyed.rules = p.plainRules; p.hasUnkeyedTies {
+		p.keyed.rules = p.looseRules // It records the ranks.
+	}
+	p.keyed.consumeRows(completeKeys(rows, 0, key), nil)
+	p.selectRules(false)
+}

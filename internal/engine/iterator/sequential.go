@@ -1,0 +1,46 @@
+package iterator
+
+// SequentialIterator reads a stream by its cursors alone: one without any order, one that ids order, or one with a key
+// whose source does not declare where its rows without that key sort.
+type SequentialIterator struct {
+	reader   *cursorReader
+	progress Progress
+}
+
+// NewSequentialIterator returns the iterator that continues the stream of contract from start.
+func NewSequentialIterator(contract *Contract, start Start) (*SequentialIterator, error) {
+	var position proof
+	var err error
+	if contract.HasKey {
+		position, err = decodeMixedProof(contract, start.Continuation)
+	} else {
+		position, err = decodeAnchorProof(contract, start.Continuation)
+	}
+	if err != nil {
+		return nil, err
+	}
+	hint, err := decodeHint(contract, position, start)
+	if hint.from != (selection{}) { // The source has lost its ranges.
+		position.resetSearch()
+		hint = getDefaultHint(position, start.RowCount)
+	}
+	reader := newCursorReader(contract, position, hint, start.RowCount)
+	reader.lowerBound = start.Continuation.Key
+	return &SequentialIterator{reader: reader, progress: Progress{LowerBound: reader.lowerBound}}, err
+}
+
+// PlanReads returns further reads only for computable cursors, a second cursor, or the check of a join.
+func (s *SequentialIterator) PlanReads(demand Demand) []*Read {
+	missingRows := s.progress.CountMissingRows(&demand)
+	consumedRows := demand.ExpectedRowCount - s.progress.RowCount
+	return s.reader.planReads(need{missingRows: missingRows, consumedRows: consumedRows, canReadAhead: true})
+}
+
+func (s *SequentialIterator) AcceptReply(reply *Reply) (*Batch, error) {
+	batch, err := s.reader.acceptReply(reply)
+	if batch != nil {
+		batch.EarlierTieCount = UnknownTieCount
+		s.progress.AddBatch(batch)
+	}
+	return batch, err
+}

@@ -136,7 +136,7 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 // assignKeys completes the keys of rows, and sets those fields of batch that depend on them. A row without a time takes
 // the key of its declared segment, or else that of the row before it.
 func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
-	hasTail := k.contract.Capabilities.NullKeys.IsDeclared() && k.contract.getNullSegment() == segmentTrailing
+	hasTail := k.contract.getNullSegment() == segmentTrailing
 	previous := k.progress.LowerBound
 	for index := range rows {
 		switch row := &rows[index]; {

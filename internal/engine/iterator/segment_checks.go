@@ -67,6 +67,8 @@ func (p *prober) checkImpliedLead(previous probeResult, attemptCount int, finish
 // would take those for its trailing segment, and its next ranges would not show the contradiction. lastKey is the
 // greatest key before them, or FirstKey.
 func (p *prober) findKeyAfterNullRows(read *Read, reply *Reply, lastKey Key, finish func(isFound bool) error) {
+	knowsLastKey := !read.Cursor.Valid || hasKey(reply.Rows[0])
+	canUseRange := knowsLastKey && p.contract.seeks() && (lastKey.HasValue() || p.contract.KeyType == query.Time)
 	next := *read
 	next.Cursor, next.Limit = reply.NextCursor, 0
 	p.findRow(next, p.contract.Capabilities.MaxPageSize, func(row *ScannedRow) bool { return row.Key.HasValue() }, func(later probeResult) error {
@@ -74,7 +76,7 @@ func (p *prober) findKeyAfterNullRows(read *Read, reply *Reply, lastKey Key, fin
 		if !lastKey.HasValue() {
 			ranged.StartKey = p.contract.getEarlyTimeKey()
 		}
-		if later.isFound || later.isEnded || !p.contract.seeks() || !lastKey.HasValue() && p.contract.KeyType != query.Time {
+		if later.isFound || later.isEnded || !canUseRange {
 			return finish(later.isFound)
 		}
 		if p.contract.RangePushdown != query.PushdownExact {

@@ -111,7 +111,10 @@ func newModelSource(random *rand.Rand, maxRows int, isSortable bool) *modelSourc
 	if timeField.Pushdown == query.PushdownInexact {
 		s.rangeMargin, s.ignoresRanges = pick(random, 0, time.Second, 20*time.Second), isTrue(4)
 	}
-	capabilities.Schema = query.Schema{tagField, timeField}
+	capabilities.Schema, capabilities.NullKeys = query.Schema{tagField, timeField}, source.NullKeysLast
+	if s.timelessSecond == leadingSecond {
+		capabilities.NullKeys = []source.NullKeys{source.NullKeysFirst, source.NullKeysImplied}[rowCount%2]
+	}
 	s.capabilities = capabilities
 	for range rowCount {
 		s.isUnchanged[s.insertRow(false)] = true

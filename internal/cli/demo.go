@@ -12,13 +12,15 @@ import (
 
 func newDemoCommand() *cobra.Command {
 	var (
-		options = cluster.Options{HasPeers: true}
-		sources federationFlags
+		options   = cluster.Options{HasPeers: true}
+		sources   federationFlags
+		siteCount int
 	)
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run 60 simulated sources, 3 engine nodes and a balancer on this machine",
 		Example: `  fedsearch demo
+  fedsearch demo --sites 8
   fedsearch demo --records ~/exports`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -32,6 +34,11 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if command.Flags().Changed("sites") {
+				if err := options.Federation.AssignSites(federation.Sites{Count: siteCount}); err != nil {
+					return err
+				}
+			}
 			return demo.Run(command.Context(), options, command.OutOrStdout())
 		},
 	}
@@ -39,6 +46,7 @@ func newDemoCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.BalancerAddress, "listen", "127.0.0.1:8080", "`HOST:PORT` of the balancer")
 	flags.IntVar(&options.EngineCount, "engines", 3, "number of engine nodes")
+	flags.IntVar(&siteCount, "sites", 0, "number of sites, each with a gateway in front of its sources")
 	flags.StringVar(&options.Directory, "directory", "",
 		"`DIRECTORY` that keeps the configuration, the logs and the token key (default: a temporary one)")
 	return command

@@ -1,4 +1,4 @@
-// Package cluster runs simulated sources, engine nodes and a balancer as child processes on the loopback interface.
+// Package cluster runs simulated sources, gateways, engine nodes and a balancer as child processes on the loopback interface.
 package cluster
 
 import (
@@ -55,6 +55,8 @@ type Cluster struct {
 	// Sources is in the order of the federation.
 	Sources []*Source
 	Engines []*Process
+	// Gateways lists the replicas of each site in turn, from the nearest site on.
+	Gateways []*Gateway
 	// Balancer is nil without Options.BalancerAddress.
 	Balancer *Process
 	// Directory holds ConfigPath, the engines' configuration, and KeyPath, their token keys.
@@ -84,6 +86,9 @@ func (c *Cluster) Close() (err error) {
 		}
 		for _, process := range c.processes {
 			err = errors.Join(err, process.Kill())
+		}
+		for _, gateway := range c.Gateways {
+			err = errors.Join(err, gateway.Link.Close())
 		}
 		c.ports.ReleaseAll()
 		if c.options.Directory == "" {
@@ -132,14 +137,22 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.addProcesses(ctx); err != nil {
 		return err
 	}
-	if err := c.writeEngineFiles(ctx); err != nil {
+	gatewayStart := len(c.processes)
+	siteEntries, err := c.addSites(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.writeEngineFiles(ctx, siteEntries); err != nil {
 		return err
 	}
 	// The sources start first, so that the engines can open connections to them at once.
 	if err := startAll(ctx, c.processes[:len(c.Sources)]); err != nil {
 		return err
 	}
-	return startAll(ctx, c.processes[len(c.Sources):])
+	if err := startAll(ctx, c.processes[gatewayStart:]); err != nil {
+		return err
+	}
+	return startAll(ctx, c.processes[len(c.Sources):gatewayStart])
 }
 
 func startAll(ctx context.Context, processes []*Process) error {
@@ -198,7 +211,8 @@ func (c *Cluster) addProcess(name, address string, commandLine ...string) *Proce
 // addSource gives the source a federation file of its own, because 60 processes that each parse 60 entries delay
 // the start on a small machine.
 func (c *Cluster) addSource(index int, address, adminAddress string) error {
-	single := federation.Federation{Sources: c.options.Federation.Sources[index : index+1]}
+	single := federation.Federation{Sources: []federation.Source{c.options.Federation.Sources[index]}}
+	single.Sources[0].Link, _ = single.Sources[0].SplitLink()
 	path := filepath.Join(c.Directory, fmt.Sprintf("source-%d.yaml", index))
 	process := c.addProcess(single.Sources[0].Name, address,
 		c.options.Binary, "sim", "source", "--federation", path, "--admin-listen", adminAddress)
@@ -232,16 +246,20 @@ func (c *Cluster) listEngineAddresses() (addresses []string) {
 	return addresses
 }
 
-func (c *Cluster) writeEngineFiles(ctx context.Context) error {
+func (c *Cluster) writeEngineFiles(ctx context.Context, siteEntries []map[string]any) error {
 	addresses := make([]string, len(c.Sources))
 	for index, source := range c.Sources {
 		addresses[index] = source.Address
 	}
 	settings := *c.options.Federation
+	settings.Engine = map[string]any{}
 	if c.options.HasPeers {
-		settings.Engine = map[string]any{"peers": c.listEngineAddresses()}
-		maps.Copy(settings.Engine, c.options.Federation.Engine)
+		settings.Engine["peers"] = c.listEngineAddresses()
 	}
+	if siteEntries != nil {
+		settings.Engine["sources"] = siteEntries
+	}
+	maps.Copy(settings.Engine, c.options.Federation.Engine)
 	config, err := settings.BuildEngineConfig(addresses)
 	if err != nil {
 		return err

@@ -75,6 +75,9 @@ func writeProcessTable(running *cluster.Cluster) error {
 	for _, engine := range running.Engines {
 		appendLine(engine, "")
 	}
+	for _, gateway := range running.Gateways {
+		appendLine(gateway.Process, "")
+	}
 	for _, source := range running.Sources {
 		appendLine(source.Process, source.Admin.Address)
 	}

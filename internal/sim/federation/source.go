@@ -110,6 +110,8 @@ type Source struct {
 	// HTTP2 makes the engine use HTTP/2. The source always serves both versions.
 	HTTP2 bool          `yaml:"http2"`
 	Link  link.Settings `yaml:"link"`
+	// SiteNumber is set by Federation.AssignSites, from 1 on. It is zero for a source that the nodes read directly.
+	SiteNumber int `yaml:"-"`
 
 	// Engine holds further keys for this source's entry in the engine's configuration.
 	Engine map[string]any `yaml:"engine,omitempty"`

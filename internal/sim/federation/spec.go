@@ -43,6 +43,7 @@ type Spec struct {
 	Sources   []Settings `yaml:"sources,omitempty"`
 	// Engine holds top-level keys of the engine's configuration, such as memory_limit.
 	Engine map[string]any `yaml:"engine,omitempty"`
+	Sites  Sites          `yaml:"sites,omitempty"`
 }
 
 // Override changes the sources whose index is in Indexes or is a multiple of Every.
@@ -56,6 +57,7 @@ type Override struct {
 type Federation struct {
 	Sources []Source       `yaml:"sources"`
 	Engine  map[string]any `yaml:"engine,omitempty"`
+	Sites   Sites          `yaml:"sites,omitempty"`
 }
 
 // Load reads and resolves a federation file. A records_file is relative to that file.
@@ -114,7 +116,7 @@ func (s *Spec) Resolve() (*Federation, error) {
 		}
 		names[source.Name] = true
 	}
-	return federation, nil
+	return federation, federation.AssignSites(s.Sites)
 }
 
 func (s *Spec) validate(sourceCount int) error {

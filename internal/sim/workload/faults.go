@@ -29,7 +29,7 @@ const (
 	ActionRestart Action = "restart"
 )
 
-// FaultSpec schedules an Action on Engines, or a SourceFault on Sources. Both lists hold indexes.
+// FaultSpec schedules an Action on Engines or Gateways, or a SourceFault on Sources. The lists hold indexes.
 type FaultSpec struct {
 	// At is the offset from the start of the measurement.
 	At time.Duration `yaml:"at"`
@@ -39,6 +39,7 @@ type FaultSpec struct {
 	Every       time.Duration `yaml:"every"`
 	Action      Action        `yaml:"action"`
 	Engines     []int         `yaml:"engines"`
+	Gateways    []int         `yaml:"gateways"`
 	SourceFault *admin.Fault  `yaml:"source_fault"`
 	Sources     []int         `yaml:"sources"`
 	// LastsUntilReported extends each occurrence of SourceFault, and the walks, until a reply names one of Sources.
@@ -53,10 +54,10 @@ func (f *FaultSpec) validate() error {
 		return fmt.Errorf("every %v needs a shorter, positive value of for", f.Every)
 	case f.LastsUntilReported && f.SourceFault == nil:
 		return errors.New("until_reported needs source_fault")
-	case f.SourceFault != nil && len(f.Sources) > 0 && f.Action == "" && len(f.Engines) == 0:
+	case f.SourceFault != nil && len(f.Sources) > 0 && f.Action == "" && len(f.Engines)+len(f.Gateways) == 0:
 		return f.SourceFault.Validate()
-	case f.SourceFault != nil || len(f.Sources) > 0 || len(f.Engines) == 0:
-		return errors.New("expected either action with engines, or source_fault with sources")
+	case f.SourceFault != nil || len(f.Sources) > 0 || (len(f.Engines) == 0) == (len(f.Gateways) == 0):
+		return errors.New("expected either action with engines or gateways, or source_fault with sources")
 	case !slices.Contains([]Action{ActionKill, ActionPause, ActionRestart}, f.Action):
 		return fmt.Errorf("action %q is not kill, pause or restart", f.Action)
 	case f.Action == ActionRestart && f.For > 0:
@@ -69,6 +70,9 @@ func (f *FaultSpec) describe() string {
 	if f.SourceFault != nil {
 		return fmt.Sprintf("%s sources %v", f.SourceFault.Kind, f.Sources)
 	}
+	if len(f.Gateways) > 0 {
+		return fmt.Sprintf("%s gateways %v", f.Action, f.Gateways)
+	}
 	return fmt.Sprintf("%s engines %v", f.Action, f.Engines)
 }
 
@@ -80,6 +84,9 @@ func checkFaultTargets(faults []FaultSpec, target *Target) error {
 				return fmt.Errorf("fault %q needs a cluster that the workload starts", fault.describe())
 			}
 			indexes, count = fault.Engines, len(target.Cluster.Engines)
+			if len(fault.Gateways) > 0 {
+				indexes, count = fault.Gateways, len(target.Cluster.Gateways)
+			}
 		}
 		if slices.Min(indexes) < 0 || slices.Max(indexes) >= count {
 			return fmt.Errorf("fault %q: an index is not among the %d known addresses", fault.describe(), count)
@@ -134,10 +141,12 @@ func (d *driver) switchFault(ctx context.Context, fault *FaultSpec, active *acti
 	}
 	for _, index := range fault.Engines {
 		switches.Go(func() error {
-			// A restart may outlast the gap to the engine's next fault.
-			active.engineMutexes[index].Lock()
-			defer active.engineMutexes[index].Unlock()
-			return switchEngine(ctx, d.target.Cluster.Engines[index], fault.Action, isActive)
+			return active.switchProcess(ctx, d.target.Cluster.Engines[index], fault.Action, isActive)
+		})
+	}
+	for _, index := range fault.Gateways {
+		switches.Go(func() error {
+			return active.switchProcess(ctx, d.target.Cluster.Gateways[index].Process, fault.Action, isActive)
 		})
 	}
 	if err := switches.Wait(); err != nil {
@@ -146,7 +155,11 @@ func (d *driver) switchFault(ctx context.Context, fault *FaultSpec, active *acti
 	return nil
 }
 
-func switchEngine(ctx context.Context, engine *cluster.Process, action Action, isActive bool) error {
+func (a *activeFaults) switchProcess(ctx context.Context, engine *cluster.Process, action Action, isActive bool) error {
+	// A restart may outlast the gap to the next fault of the process.
+	mutex, _ := a.mutexByProcess.LoadOrStore(engine, new(sync.Mutex))
+	mutex.(*sync.Mutex).Lock()
+	defer mutex.(*sync.Mutex).Unlock()
 	switch {
 	case action == ActionPause && isActive:
 		return engine.Pause()
@@ -163,19 +176,13 @@ func switchEngine(ctx context.Context, engine *cluster.Process, action Action, i
 
 // activeFaults lets faults overlap on one engine, and on one source, whose admin endpoint replaces the whole list.
 type activeFaults struct {
-	mutex         sync.Mutex
-	bySource      map[*admin.Client][]*admin.Fault
-	engineMutexes map[int]*sync.Mutex
+	mutex          sync.Mutex
+	bySource       map[*admin.Client][]*admin.Fault
+	mutexByProcess sync.Map
 }
 
-func newActiveFaults(faults []FaultSpec) *activeFaults {
-	active := &activeFaults{bySource: map[*admin.Client][]*admin.Fault{}, engineMutexes: map[int]*sync.Mutex{}}
-	for _, fault := range faults {
-		for _, index := range fault.Engines {
-			active.engineMutexes[index] = new(sync.Mutex)
-		}
-	}
-	return active
+func newActiveFaults() *activeFaults {
+	return &activeFaults{bySource: map[*admin.Client][]*admin.Fault{}}
 }
 
 func (a *activeFaults) switchFault(ctx context.Context, source *admin.Client, fault *admin.Fault, isActive bool) error {

@@ -132,7 +132,7 @@ func (d *driver) runWalks(ctx context.Context, walks []*walk) error {
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return measureUsage(taskContext, d.target, d.window, d.result) })
 	if d.schedule.Shard == 0 {
-		active := newActiveFaults(d.spec.Faults)
+		active := newActiveFaults()
 		for index := range d.spec.Faults {
 			fault := &d.spec.Faults[index]
 			if fault.LastsUntilReported {

@@ -52,6 +52,9 @@ func (d *driver) seekStarts(ctx context.Context, walks []*walk) error {
 	if err != nil {
 		return err
 	}
+	if d.target.Cluster != nil {
+		d.target.Cluster.SetSiteLinksEnabled(false)
+	}
 	seeks, seekContext := errgroup.WithContext(ctx)
 	seeks.SetLimit(seekConcurrency)
 	for search, sharingWalks := range walksBySearch {
@@ -65,6 +68,7 @@ func (d *driver) seekStarts(ctx context.Context, walks []*walk) error {
 	if err := errors.Join(seeks.Wait(), restoreLinks()); err != nil || d.target.Cluster == nil {
 		return err
 	}
+	d.target.Cluster.SetSiteLinksEnabled(true)
 	// Fresh nodes have seen no token, and keep neither the peak memory of the seek nor its latency estimates.
 	var restarts errgroup.Group
 	for _, engine := range d.target.Cluster.Engines {

@@ -49,13 +49,13 @@ func measureUsage(ctx context.Context, target *Target, w window, result *report.
 		return nil
 	}
 	driverMeter := newProcMeter(os.Getpid)
-	var engineMeters []*processMeter
+	var engineMeters, gatewayMeters []*processMeter
 	isFirstShard := result.Shards[0] == 0
 	if isFirstShard {
-		engineMeters = newEngineMeters(target)
+		engineMeters, gatewayMeters = newEngineMeters(target), newGatewayMeters(target)
 	}
 	var tasks sync.WaitGroup
-	for _, meter := range append(engineMeters, driverMeter) {
+	for _, meter := range append(slices.Concat(engineMeters, gatewayMeters), driverMeter) {
 		tasks.Go(func() { meter.run(ctx, w.end) })
 	}
 	var err error
@@ -64,6 +64,7 @@ func measureUsage(ctx context.Context, target *Target, w window, result *report.
 	}
 	tasks.Wait()
 	result.DriverCPUSeconds, result.Engines = driverMeter.total.cpuSeconds, sumEngineUsage(engineMeters)
+	result.Gateways = sumEngineUsage(gatewayMeters)
 	return err
 }
 
@@ -75,6 +76,16 @@ func newEngineMeters(target *Target) (meters []*processMeter) {
 		}
 		read := func(ctx context.Context) (processUsage, error) { return scrapeUsage(ctx, url) }
 		meters = append(meters, &processMeter{read: read, interval: scrapeInterval})
+	}
+	return meters
+}
+
+func newGatewayMeters(target *Target) (meters []*processMeter) {
+	if target.Cluster == nil {
+		return nil
+	}
+	for _, gateway := range target.Cluster.Gateways {
+		meters = append(meters, newProcMeter(gateway.GetPID))
 	}
 	return meters
 }

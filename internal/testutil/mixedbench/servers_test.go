@@ -53,7 +53,12 @@ type linkedSource struct {
 // linkSource replaces the address of server in entry, and the name in its first line.
 func linkSource(b *testing.B, name string, server *testserver.Instance, milliseconds int, entry string) linkedSource {
 	roundTrip := time.Duration(milliseconds) * time.Millisecond
-	proxy := testserver.StartProxy(b, server.Address(), link.Settings{RoundTrip: roundTrip, HandshakeRoundTrips: 1})
+	wan := link.Settings{RoundTrip: roundTrip, HandshakeRoundTrips: 1}
+	if *usesGateways {
+		local := testserver.StartProxy(b, server.Address(), link.Settings{Off: true})
+		return linkedSource{name: name, roundTrip: roundTrip, entry: startGateway(b, local.FormatListEntry(name, server, entry), wan)}
+	}
+	proxy := testserver.StartProxy(b, server.Address(), wan)
 	return linkedSource{name: name, roundTrip: roundTrip, entry: proxy.FormatListEntry(name, server, entry)}
 }
 

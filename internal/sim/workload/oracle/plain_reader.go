@@ -21,6 +21,9 @@ type plainCost struct{ requestCount, rowCount int64 }
 func (c plainCost) computeDuration(settings *federation.Source) time.Duration {
 	const bitsPerByte, bitsPerMegabit = 8, 1e6
 	duration := time.Duration(c.requestCount) * settings.GetRequestLatency()
+	if settings.SiteNumber > 0 && c.requestCount > 1 { // A reader at the site crosses the link once.
+		duration -= time.Duration(c.requestCount-1) * settings.Link.RoundTrip
+	}
 	if rate := settings.Link.MegabitsPerSecond; rate > 0 && len(settings.Encodings) == 0 {
 		byteCount := c.rowCount * int64(cmp.Or(settings.Dataset.MeanRowBytes, dataset.DefaultMeanRowBytes))
 		duration += convertSeconds(float64(byteCount) * bitsPerByte / (rate * bitsPerMegabit))

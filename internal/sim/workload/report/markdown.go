@@ -123,6 +123,9 @@ func (r *Result) listCostRows(cost Cost) [][]string {
 		addRow(fmt.Sprintf("engine cores in use (%d nodes)", usage.NodeCount), "%.1f", new(usage.CPUSeconds/r.DurationSeconds))
 		rows = append(rows, []string{"peak resident memory of one engine", humanize.IBytes(uint64(max(usage.PeakResidentBytes, 0)))})
 	}
+	if usage := r.Gateways; usage != nil {
+		addRow(fmt.Sprintf("gateway cores in use (%d gateways)", usage.NodeCount), "%.1f", new(usage.CPUSeconds/r.DurationSeconds))
+	}
 	addRow("load generator CPU a page", "%.0f µs", cost.DriverCPUMicroseconds)
 	return rows
 }

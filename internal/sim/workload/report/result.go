@@ -25,6 +25,8 @@ type Result struct {
 	// Sources and Engines cover the load of all shards. Shard 0 measures them; they are nil where it could not.
 	Sources *SourceUsage `json:"sources,omitempty"`
 	Engines *EngineUsage `json:"engines,omitempty"`
+	// Gateways is nil unless the workload has started some.
+	Gateways *EngineUsage `json:"gateways,omitempty"`
 	// DriverCPUSeconds is the CPU time of the load generators.
 	DriverCPUSeconds float64 `json:"driver_cpu_seconds"`
 	Events           []Event `json:"events,omitempty"`
@@ -97,7 +99,7 @@ func (r *Result) merge(other *Result) error {
 		r.Groups[index].merge(group)
 	}
 	r.Sources = cmp.Or(r.Sources, other.Sources)
-	r.Engines = cmp.Or(r.Engines, other.Engines)
+	r.Engines, r.Gateways = cmp.Or(r.Engines, other.Engines), cmp.Or(r.Gateways, other.Gateways)
 	r.DriverCPUSeconds += other.DriverCPUSeconds
 	r.Events = append(r.Events, other.Events...)
 	r.Violations = append(r.Violations, other.Violations...)

@@ -1,5 +1,7 @@
 package report
 
+import "cmp"
+
 // Summary holds the figures derived from a Result.
 type Summary struct {
 	Groups []GroupSummary `json:"groups"`
@@ -64,7 +66,8 @@ func (r *Result) Summarize() Summary {
 		summary.Cost.RowsFetchedPerRowNeeded = divide(float64(usage.RowCount), neededRowCount)
 	}
 	if r.Engines != nil {
-		summary.Cost.EngineCPUMicroseconds = divide(r.Engines.CPUSeconds*1e6, pageCount)
+		cpuSeconds := r.Engines.CPUSeconds + cmp.Or(r.Gateways, &EngineUsage{}).CPUSeconds
+		summary.Cost.EngineCPUMicroseconds = divide(cpuSeconds*1e6, pageCount)
 	}
 	return summary
 }

@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 	}
 	for _, newCommand := range []func() *cobra.Command{
 		// One command a line, in alphabetical order.
+		newCatalogCommand,
 		newCheckCommand,
 		newCountCommand,
 		newDemoCommand,

@@ -73,11 +73,12 @@ func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWal
 	if sealedTally == "" {
 		return current, current.rewindCount(), nil
 	}
-	state := current.token.State
-	tally, err := e.keys.OpenTally(pageToken, sealedTally, len(state.Sources))
+	tally, err := e.keys.OpenTally(current.token, pageToken, sealedTally)
 	if err != nil {
 		return nil, count.Progress{}, newInvalidTokenProblem(err)
 	}
+	state := current.token.State
+	current.resetFormatPins()
 	if terms != nil {
 		tally.Terms = terms.Tally
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/count"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
@@ -33,6 +34,8 @@ type Options struct {
 	Sources []*Source
 	Keys    *token.KeyRing
 	Limiter *limiter.Limiter
+	// Catalog is nil without a source catalog.
+	Catalog *catalog.Catalog
 	// People is nil without a people file.
 	People *people.Directory
 }
@@ -80,20 +83,23 @@ func (b *boundSource) lacksNullKeys() bool {
 func New(options Options) (*Engine, error) {
 	engine := &Engine{keys: options.Keys, limiter: options.Limiter, sourcesByName: map[string]*boundSource{}}
 	engine.people, engine.termKeys = options.People, options.Keys.DeriveKeys(count.TermKeyPurpose, count.TermKeySize)
-	var names []string
+	var inputs []plan.Input
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}
 		engine.sources = append(engine.sources, bound)
 		engine.sourcesByName[bound.Name] = bound
-		names = append(names, bound.Name)
+		inputs = append(inputs, plan.Input{Name: bound.Name, Connector: bound.Connector})
 	}
 	var err error
-	engine.directory, err = token.NewDirectory(names)
+	engine.directory, err = token.NewCatalogDirectory(inputs, options.Catalog)
 	if err != nil {
 		return nil, err
 	}
 	return engine, nil
 }
+
+// ListStaleSources returns the names of the sources whose settings the catalog lacks. It is empty without a catalog.
+func (e *Engine) ListStaleSources() []string { return e.directory.ListStaleNames() }
 
 // Search returns one page. The caller releases it.
 func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchRequest) (*Page, error) {

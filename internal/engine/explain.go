@@ -177,7 +177,8 @@ func removeUnpushedPredicates(ctx context.Context, definition *stream.Definition
 // rows that did not match.
 func (w *openedWalk) countHits(ctx context.Context, index int, definition *stream.Definition, entry *api.SourceExplanation) {
 	state := &w.token.State.Sources[index]
-	if !state.HasRemainingRows() && !definition.IsFiltered && !w.token.State.IsRepositioned {
+	hasRowCount := !w.token.State.HasFrontier && !w.token.Plan.HasWindow()
+	if !state.HasRemainingRows() && hasRowCount && !definition.IsFiltered && !w.token.State.IsRepositioned {
 		entry.Hits = &api.HitCount{Count: state.RowCount} // The source may have changed since, or have been read twice.
 	}
 	counter, canCount := source.As[source.Counter](definition.Connector)

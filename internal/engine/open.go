@@ -155,7 +155,7 @@ func (w *openedWalk) createToken(request *api.SearchRequest) (*token.Token, erro
 	if request.PageSize != nil {
 		pageSize = *request.PageSize
 	}
-	created, err := token.New(walkPlan, pageSize)
+	created, err := token.New(walkPlan, pageSize, e.directory)
 	if err != nil {
 		return nil, api.NewProblem(api.CodeTokenBudgetExceeded, "%v%s", err, e.formatNullKeysAdvice(walkPlan))
 	}
@@ -260,6 +260,9 @@ func (w *openedWalk) restartSource(index int) error {
 	} else {
 		state.Restart(index)
 	}
+	if w.token.Plan.HasWindow() {
+		state.ReleaseSlot(index)
+	}
 	state.IsIncomplete = true
 	return w.renewPlan(index)
 }
@@ -277,7 +280,11 @@ func (w *openedWalk) findSources(memberName string, names []string) (indexes []i
 }
 
 func (w *openedWalk) open() (err error) {
-	w.token, err = w.engine.keys.Open(w.text, w.engine.directory)
+	directory := w.engine.directory
+	if w.termReport != nil {
+		directory = directory.WithQueryExtension(w.termReport.addTerms)
+	}
+	w.token, err = w.engine.keys.Open(w.text, directory)
 	if errors.Is(err, token.ErrTooNew) {
 		problem := api.NewProblem(api.CodeTokenTooNew, "this node cannot read page_token, because %v; retry on an upgraded node", err)
 		problem.RetryAfterSeconds = 1
@@ -307,7 +314,7 @@ func (w *openedWalk) seal(state *merge.State) (string, error) { return w.sealTok
 
 func (w *openedWalk) sealToken(sealed *token.Token, state *merge.State) (string, error) {
 	text, err := w.engine.keys.Seal(sealed, state)
-	if errors.Is(err, token.ErrTooLarge) {
+	if errors.Is(err, token.ErrTooLarge) && !state.HasFailures {
 		name := w.token.Plan.Sources[state.Turn].Name
 		return "", newSourceProblem([]api.SourceFailure{{Source: name, Code: api.SourceReconfigured, Detail: err.Error()}})
 	}

@@ -59,16 +59,34 @@ func interleaveReference(sources []*testSource, walkPlan *plan.Plan) (names []st
 			streams[index].openingRows = min(planned.Window, 100)
 		}
 	}
+	hasSlot := hasReferenceSlot
+	if walkPlan.UsesCatalog {
+		hasSlot = isInReferenceWindow
+		for _, stream := range streams {
+			stream.openingRows = 0
+		}
+	}
 	for slices.ContainsFunc(streams, func(stream *referenceStream) bool { return !stream.isExhausted }) {
 		for index, stream := range streams {
 			if !stream.isExhausted {
-				for _, row := range stream.takeTurn(hasReferenceSlot(streams, stream, walkPlan.SlotBudget)) {
+				for _, row := range stream.takeTurn(hasSlot(streams, stream, walkPlan.SlotBudget)) {
 					names = append(names, getRowName(sources[index], row))
 				}
 			}
 		}
 	}
 	return names
+}
+
+// isInReferenceWindow reports whether stream is among the first unexhausted ones that fit budget together.
+func isInReferenceWindow(streams []*referenceStream, stream *referenceStream, budget int) bool {
+	width := 0
+	for _, other := range streams[:slices.Index(streams, stream)] {
+		if !other.isExhausted {
+			width += other.SlotWidth
+		}
+	}
+	return width == 0 || width+stream.SlotWidth <= budget
 }
 
 func hasReferenceSlot(streams []*referenceStream, stream *referenceStream, budget int) bool {

@@ -27,19 +27,20 @@ func (w *openedWalk) renewPlan(index int) error {
 }
 
 // adoptPageSizes drops the cursors of the seekable sources whose fixed page size has changed, and reports whether there are any.
-func (w *openedWalk) adoptPageSizes() (isChanged bool) {
+func (w *openedWalk) adoptPageSizes() bool {
+	var indexes []int
 	walkPlan := w.token.Plan
 	for index := range walkPlan.Sources {
 		planned, state := &walkPlan.Sources[index], &w.token.State.Sources[index]
 		if bound := w.engine.sourcesByName[planned.Name]; bound != nil && walkPlan.AdoptPageSize(index, &bound.capabilities) {
 			state.Continuation.Hint, state.IsStalled = "", false
-			isChanged = true
+			indexes = append(indexes, index)
 		}
 	}
-	if isChanged {
-		w.token.EncodePlan()
+	if len(indexes) > 0 {
+		w.token.RecordPageSizes(indexes)
 	}
-	return isChanged
+	return len(indexes) > 0
 }
 
 // adoptFileLimits pins the present file limits in a walk that began without them, and reports whether there are any. A row list

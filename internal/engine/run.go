@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -171,6 +172,10 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 	page.SourceRequestCount = r.prefetcher.GetRequestCount()
 	if merged.StopReason != api.StopEnd {
 		page.NextPageToken, err = r.seal(merged.Next)
+		if errors.Is(err, token.ErrTooLarge) {
+			return nil, replaceAdvice(newSourceProblem(r.listUnavailable(merged.Failures)[:len(merged.Failures)]),
+				"a page token cannot hold the positions of so many failed sources: retry, or leave them out by drop_sources")
+		}
 		if err != nil {
 			return nil, err
 		}

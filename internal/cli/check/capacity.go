@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
@@ -70,7 +72,7 @@ func (p *prober) checkScanDuration(settings *config.Gateway) {
 }
 
 // checkToken plans the query "*" in each order, over the sources that serve it.
-func (r *Report) checkToken(probers []*prober) {
+func (r *Report) checkToken(probers []*prober, directory *token.Directory) {
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest} {
 		var inputs []plan.Input
 		for _, p := range probers {
@@ -81,19 +83,24 @@ func (r *Report) checkToken(probers []*prober) {
 		if len(inputs) == 0 {
 			continue
 		}
+		slices.SortFunc(inputs, func(left, right plan.Input) int { return strings.Compare(left.Name, right.Name) })
 		walkPlan, err := plan.Build("*", order, inputs)
 		if err != nil {
 			r.Findings.addFault("", "", "planning a search of all sources failed: %v", err)
 			return
 		}
 		bestClasses := countByClass(walkPlan)
-		measured := measureToken(walkPlan)
+		measured := measureToken(walkPlan, directory)
 		if lostCount := countByClass(walkPlan)[iterator.ClassUnordered] - bestClasses[iterator.ClassUnordered]; lostCount > 0 && !measured.IsRefused {
 			r.Findings.addAdvice("", suggestTokenChange(walkPlan, probers), "a search of all %d sources in the order %q has no space for the keys of %d, and lists them in unverified_sources",
 				len(inputs), order, lostCount)
 		}
 		r.Tokens = append(r.Tokens, measured)
-		r.addTokenFinding(&measured, suggestTokenChange(walkPlan, probers))
+		change := suggestTokenChange(walkPlan, probers)
+		if measured.IsRefused && !walkPlan.UsesCatalog {
+			change += "; or run `" + catalog.Command + "`"
+		}
+		r.addTokenFinding(&measured, change)
 	}
 }
 
@@ -105,17 +112,17 @@ func countByClass(walkPlan *plan.Plan) map[iterator.Class]int {
 	return counts
 }
 
-func measureToken(walkPlan *plan.Plan) TokenReport {
+func measureToken(walkPlan *plan.Plan, directory *token.Directory) TokenReport {
 	measured := TokenReport{Order: walkPlan.Order, SourceCount: len(walkPlan.Sources)}
-	created, err := token.New(walkPlan, api.DefaultPageSize)
+	created, err := token.New(walkPlan, api.DefaultPageSize, directory)
 	var usage token.Usage
 	if refusal, isRefused := errors.AsType[*token.BudgetError](err); isRefused {
 		usage = refusal.Usage
 		measured.IsRefused = true
-	} else {
+	} else if err == nil {
 		state := created.State
 		usage = created.GetUsage()
-		for index := range state.Sources { // A source is deferred only after its opening rows.
+		for index := 0; index < len(state.Sources) && !walkPlan.HasWindow(); index++ { // It is deferred after its opening rows.
 			state.Sources[index].RowCount = math.MaxInt32
 		}
 		measured.DeferredSourceCount = len(merge.ListDeferred(walkPlan.GetMergePlan(), state))

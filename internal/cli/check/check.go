@@ -30,7 +30,7 @@ func ProbeEngine(ctx context.Context, path string) *Report {
 		p.checkLatency(settings.SourceTimeout)
 		report.addSource(p)
 	}
-	report.checkToken(probers)
+	report.checkToken(probers, report.checkCatalog(path, probers))
 	return report
 }
 

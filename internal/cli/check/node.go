@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 )
 
@@ -22,13 +24,31 @@ func (r *Report) checkNode(settings *config.Config) {
 	if _, err := settings.ResolveDebugAddress(); err != nil {
 		r.Findings.addFault("", "debug_listen", "%v", err)
 	}
-	var names []string
-	for index := range settings.Sources {
-		names = append(names, settings.Sources[index].Name)
+}
+
+// checkCatalog reports a catalog that is damaged or stale, and returns the directory that a node would have, or nil.
+func (r *Report) checkCatalog(configPath string, probers []*prober) *token.Directory {
+	var inputs []plan.Input
+	for _, p := range probers {
+		if p.connector != nil {
+			inputs = append(inputs, plan.Input{Name: p.settings.Name, Connector: p.connector})
+		}
 	}
-	if _, err := token.NewDirectory(names); err != nil {
+	sourceCatalog, err := catalog.Load(catalog.GetPath(configPath))
+	if err != nil {
+		r.Findings.addFault("", "", "%v", err)
+	}
+	directory, err := token.NewCatalogDirectory(inputs, sourceCatalog)
+	if err != nil {
 		r.Findings.addFault("", "name", "%v", err)
+		return nil
 	}
+	if names := directory.ListStaleNames(); len(names) > 0 {
+		r.Findings.addFault("", "", "the source catalog lacks the present settings of %d sources, such as %q: run `%s`",
+			len(names), names[0], catalog.Command)
+		return nil
+	}
+	return directory
 }
 
 // checkCertificate reports a server certificate that cannot be loaded, or that clients refuse at this time. certFile may be empty.

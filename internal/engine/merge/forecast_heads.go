@@ -49,6 +49,10 @@ type headForecast struct {
 func (m *timeMerge) forecastHeads() {
 	m.updateRates(len(m.page.Rows) + 1)
 	m.updateEndRate()
+	if m.state.HasFrontier && m.options.ReadAhead == 0 {
+		m.forecastFrontier()
+		return
+	}
 	var indexes []int
 	for index := range m.heads {
 		if m.isAvailable(index) {

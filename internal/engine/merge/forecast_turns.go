@@ -60,6 +60,9 @@ func (w *Walk) forecastTurns() {
 			w.request(index, demand)
 		}
 	}
+	if w.plan.HasWindow {
+		w.requestWaitingSources(likely)
+	}
 }
 
 // simulateTurns returns a copy of f with the turns that yield its matches and spareCount more.

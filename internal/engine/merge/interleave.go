@@ -39,7 +39,7 @@ func (w *Walk) getTurnLength(index int, startRowCount int64, rowsPerMatch RowsPe
 		window = adaptive
 	}
 	if w.isSlotless != nil && w.isSlotless[index] {
-		window = min(window, getOpeningRows(planned)-startRowCount)
+		window = min(window, w.plan.getOpeningRows(index)-startRowCount)
 	}
 	return int(window)
 }
@@ -53,7 +53,7 @@ func (w *Walk) isFiltered(index int) bool {
 
 // takesTurns reports whether the source at index gets a turn once it has consumed rowCount rows.
 func (w *Walk) takesTurns(index int, rowCount int64) bool {
-	isDeferred := w.isSlotless != nil && w.isSlotless[index] && rowCount >= getOpeningRows(w.plan.Sources[index])
+	isDeferred := w.isSlotless != nil && w.isSlotless[index] && rowCount >= w.plan.getOpeningRows(index)
 	return w.state.Sources[index].Status == Active && !w.inputs[index].hasFailed && !isDeferred
 }
 
@@ -132,7 +132,7 @@ func (w *Walk) continueTurn() error {
 		if w.isFiltered(index) {
 			sourceState.RowsPerMatch = sourceState.RowsPerMatch.update(sourceState.RowsPerMatch.getWeight(startRowCount), int64(state.TurnRows), int64(state.TurnMatches))
 		}
-		if startRowCount < getOpeningRows(w.plan.Sources[index]) {
+		if startRowCount < w.plan.getOpeningRows(index) {
 			w.isSlotless = ListSlotless(w.plan, state)
 		}
 		w.passTurn()

@@ -87,6 +87,7 @@ func (s *State) Reverse(reversedPlan *Plan, inRun *iterator.Continuation, estima
 	reversed.Watermark = Head{Key: key, SourceRank: watermarkRank}
 	reversed.Burstiness = estimates.Burstiness
 	reversed.RowOffset = s.RowOffset
+	reversed.HasFrontier = s.HasFrontier
 	reversed.Navigation = estimates.Navigation
 	reversed.IsRepositioned = true
 	reversed.IsBackward = !s.IsBackward

@@ -9,8 +9,12 @@ import (
 // from the start, so the load grows with the square of this number.
 const maxOpeningRows = 100
 
-// getOpeningRows returns how many rows a source may consume while the token has no slot for its cursor.
-func getOpeningRows(planned *Source) int64 {
+// getOpeningRows returns how many rows the source at index may consume while the token has no slot for its cursor.
+func (p *Plan) getOpeningRows(index int) int64 {
+	planned := p.Sources[index]
+	if p.HasWindow {
+		return 0
+	}
 	if planned.IsFiltered {
 		return int64(planned.Window)
 	}
@@ -27,6 +31,9 @@ func ListSlotless(walkPlan *Plan, state *State) []bool {
 	if walkPlan.SlotBudget == 0 {
 		return nil
 	}
+	if walkPlan.HasWindow {
+		return listOutsideWindow(walkPlan, state)
+	}
 	isSlotless := make([]bool, len(state.Sources))
 	var candidates []int
 	spareWidth := 0
@@ -36,7 +43,7 @@ func ListSlotless(walkPlan *Plan, state *State) []bool {
 		}
 		candidates = append(candidates, index)
 		isSlotless[index] = true
-		if planned := walkPlan.Sources[index]; state.Sources[index].RowCount < getOpeningRows(planned) {
+		if planned := walkPlan.Sources[index]; state.Sources[index].RowCount < walkPlan.getOpeningRows(index) {
 			spareWidth = max(spareWidth, planned.SlotWidth)
 		}
 	}
@@ -63,7 +70,7 @@ func ListDeferred(walkPlan *Plan, state *State) []int {
 	var deferred []int
 	for index, isSlotless := range ListSlotless(walkPlan, state) {
 		current := &state.Sources[index]
-		if isSlotless && current.HasRemainingRows() && current.RowCount >= getOpeningRows(walkPlan.Sources[index]) {
+		if isSlotless && current.HasRemainingRows() && current.RowCount >= walkPlan.getOpeningRows(index) {
 			deferred = append(deferred, index)
 		}
 	}

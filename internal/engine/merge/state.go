@@ -21,6 +21,8 @@ type Plan struct {
 	SlotBudget int
 	// HasFixedTurns is true if an unfiltered turn may exceed its window, as in token format 1.
 	HasFixedTurns bool
+	// HasWindow is true if every source needs a slot, and has no turn without one.
+	HasWindow bool
 }
 
 // Source holds the parameters of one source.
@@ -84,6 +86,15 @@ type State struct {
 	LimitedScanRows int
 	// StallCost is the sum of Stall.ComputeCost over the last pages, if they consumed no row.
 	StallCost int64
+	// OtherRowCount counts the consumed rows that no SourceState.RowCount includes, because a token had no space for it.
+	OtherRowCount int64
+	// HasFrontier is true once a token has reduced the continuations of the seekable sources to keys. See frontier.go.
+	HasFrontier bool
+	// Horizon is a key up to which the sources held HorizonRowCount further rows when they were last read.
+	Horizon         iterator.Key
+	HorizonRowCount int
+	// HasFailures is true if a source was passed over on the way to this state. A token does not hold it.
+	HasFailures bool
 	// Sources is parallel to the plan's sources.
 	Sources []SourceState
 }
@@ -125,6 +136,15 @@ type SourceState struct {
 	RowsPerDelivery RowsPerEvent
 	// IsBursty is true if the source has lately had far more rows in a span of time than that estimate allows.
 	IsBursty bool
+
+	// MaxBound, unless it precedes Bound, does not precede the key of the next row.
+	MaxBound iterator.Key
+	// SeekKey, if HasSeekKey, follows the key of every delivered row. It may precede that of Continuation.
+	SeekKey    iterator.Key
+	HasSeekKey bool
+	// MayRescan is true if an earlier page may have consumed the rows before the next match.
+	MayRescan bool
+	Density   Density
 }
 
 // NewState returns the position before the first row of a walk.
@@ -199,7 +219,8 @@ func (s *State) IsAtEnd() bool {
 }
 
 // CountRowsScanned returns the number of source rows consumed, whether or not they matched.
-func (s *State) CountRowsScanned() (rowCount int64) {
+func (s *State) CountRowsScanned() int64 {
+	rowCount := s.OtherRowCount
 	for index := range s.Sources {
 		rowCount += s.Sources[index].RowCount
 	}

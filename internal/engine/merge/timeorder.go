@@ -30,6 +30,8 @@ type timeMerge struct {
 	startKey, middleKey iterator.Key
 	// learned holds the inputs' counts that the estimates include.
 	learned []consumption
+	// hasLostRows is true once a source on which State.Horizon may count has failed.
+	hasLostRows bool
 }
 
 type consumption struct{ rowCount, matchCount int64 }
@@ -41,6 +43,9 @@ func (w *Walk) mergeByTime() error {
 	for index := range w.inputs {
 		merge.heads[index] = Head{Key: w.state.Sources[index].Bound, SourceRank: getSourceRank(w.plan.Order, index, sourceCount)}
 		merge.learned[index] = consumption{w.inputs[index].rowCount, w.inputs[index].matchCount}
+		if state := &w.state.Sources[index]; !state.HasSeekKey && state.Continuation.Position == "" && w.inputs[index].batch == nil {
+			state.SeekKey, state.HasSeekKey = state.Continuation.Key, true
+		}
 		merge.seekMatch(index)
 	}
 	merge.forecastHeads()
@@ -61,6 +66,7 @@ func (w *Walk) mergeByTime() error {
 		}
 	}
 	merge.updateEstimates()
+	merge.storeHorizon()
 	if !w.state.HasFirstWatermark {
 		w.state.FirstWatermark = w.state.Watermark.Key
 		w.state.HasFirstWatermark = true
@@ -93,10 +99,13 @@ func (m *timeMerge) advance(index int) error {
 		if !isLate {
 			m.state.Watermark = m.heads[index]
 		}
-		m.state.Sources[index].HasHead = false
+		state := &m.state.Sources[index]
+		state.HasHead, state.MayRescan = false, false
+		state.SeekKey, state.HasSeekKey = iterator.GetKeyAfter(m.heads[index].Key, m.plan.Order == api.OrderNewest)
 	} else if err := m.loadBatch(index, m.forecastHeads); err != nil {
 		return err
 	} else if m.inputs[index].hasFailed {
+		m.hasLostRows = m.hasLostRows || m.heads[index].compare(m.start.Watermark) > 0
 		m.forecastHeads()
 	} else if m.isUninterruptible { // The searches of other sources may have ended meanwhile.
 		for other := range m.heads {
@@ -134,7 +143,7 @@ func (m *timeMerge) seekMatch(index int) {
 	default:
 		return
 	}
-	state.Bound = m.heads[index].Key
+	state.Bound, state.MaxBound = m.heads[index].Key, iterator.FirstKey
 	state.HasHead = hasMatch
 }
 

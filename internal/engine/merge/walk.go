@@ -206,7 +206,7 @@ func (w *Walk) countUnreadRows(index, rowCount int) {
 	if current.batch == nil || len(current.batch.UnreadRows) == 0 {
 		return
 	}
-	isExact := !w.state.Sources[index].IsRestarted &&
+	isExact := !w.state.Sources[index].IsRestarted && !w.state.Sources[index].MayRescan &&
 		current.batch.CountUnreadRows(&w.page.UnreadCounts, current.offset, current.offset+rowCount)
 	if !isExact && !slices.Contains(w.page.InexactUnreadIndexes, index) {
 		w.page.InexactUnreadIndexes = append(w.page.InexactUnreadIndexes, index)
@@ -289,7 +289,7 @@ func (w *Walk) skipFailedSource(index int, err error) error {
 		return &failure
 	}
 	w.page.Failures = append(w.page.Failures, failure)
-	w.inputs[index].hasFailed = true
+	w.inputs[index].hasFailed, w.state.HasFailures = true, true
 	w.state.Sources[index].HasTimedOut = sourceError.Code == api.SourceTimeout
 	return nil
 }

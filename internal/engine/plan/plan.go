@@ -41,6 +41,8 @@ type Plan struct {
 	UsesContract bool
 	// ReadsSequentially is true if the walk reads every source as with source.Capabilities.ReadsSequentially.
 	ReadsSequentially bool
+	// UsesCatalog is true if the token refers to the catalog for the names and the settings of the sources.
+	UsesCatalog bool
 	// Sources is sorted by name.
 	Sources []Source
 	// SlotBudget is the number of token bits that the sources' cursors share, or zero if all of them fit.
@@ -114,11 +116,9 @@ func BuildParsed(parsed *query.Query, order api.Order, inputs []Input, readsSequ
 
 func (p *Plan) buildSource(input Input) Source {
 	capabilities := input.Connector.Capabilities()
-	common := Source{Name: input.Name, Schema: p.Query.SelectFields(capabilities.Schema), PushesWholeFilter: capabilities.AppliesWholeFilter}
+	common := Source{Name: input.Name, Schema: p.selectFields(capabilities.Schema), PushesWholeFilter: capabilities.AppliesWholeFilter}
 	common.PinsSettings = !p.IsFormat1
-	common.Schema.AllowAnyNameOrder()
 	if !p.IsFormat1 {
-		common.Schema.EnableLenientFilters()
 		common.HasPreciseTimes = supportsPreciseTimes(&capabilities)
 		common.ScopeHash = hashScope(&capabilities)
 	}
@@ -143,33 +143,52 @@ func (p *Plan) buildSource(input Input) Source {
 	var candidates []Source
 	for _, method := range ListWalkMethods(input.Connector, p.GetSourceOrder(), p.UsesContract, p.ReadsSequentially) {
 		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
-		candidate.Method, candidate.Window = method, selectWindow(&used, method)
+		candidate.setMethod(method, &used)
 		candidate.FormatHash = p.hashFormat(&candidate, &used)
-		if method.Class != iterator.ClassSeekable {
-			candidate.FixedPageSize = used.FixedPageSize
-			if !method.IsAddressable() {
-				candidate.MaxCursorBytes = used.GetMaxCursorBytes(method.Order)
-			}
-		}
-		if method.Class == iterator.ClassOrdered && !method.HasKey {
-			candidate.MaxIDBytes = getMaxIDBytes(&used)
-		}
 		candidates = append(candidates, candidate)
 	}
 	candidates[0].Fallbacks = candidates[1:]
 	return candidates[0]
 }
 
+// selectFields returns the fields of schema that the query reads, with the traits that a new walk gives them.
+func (p *Plan) selectFields(schema query.Schema) query.Schema {
+	selected := p.Query.SelectFields(schema)
+	selected.AllowAnyNameOrder()
+	if !p.IsFormat1 {
+		selected.EnableLenientFilters()
+	}
+	return selected
+}
+
+// setMethod sets method and the sizes that follow from it for a source with capabilities.
+func (s *Source) setMethod(method iterator.Method, capabilities *source.Capabilities) {
+	s.Method, s.Window = method, selectWindow(capabilities, method)
+	if method.Class != iterator.ClassSeekable {
+		s.FixedPageSize = capabilities.FixedPageSize
+		if !method.IsAddressable() {
+			s.MaxCursorBytes = capabilities.GetMaxCursorBytes(method.Order)
+		}
+	}
+	if method.IsOrderedByID() {
+		s.MaxIDBytes = getMaxIDBytes(capabilities)
+	}
+}
+
 func (p *Plan) hashFormat(planned *Source, capabilities *source.Capabilities) uint32 {
+	return p.addSettingHashes(xxh3.HashString(capabilities.CursorFormat), planned, capabilities.SettingHashes)
+}
+
+// addSettingHashes returns Source.FormatHash, given hash, that of the cursor format.
+func (p *Plan) addSettingHashes(hash uint64, planned *Source, hashes *source.SettingHashes) uint32 {
 	width := FormatHashWidth
 	if p.IsFormat1 {
 		width = format1FormatHashWidth
 	}
-	hash := xxh3.HashString(capabilities.CursorFormat)
 	if planned.PinsSettings {
-		hash += capabilities.SettingHashes.HashStream(planned.Method.Order, planned.Method.Ordering)
+		hash += hashes.HashStream(planned.Method.Order, planned.Method.Ordering)
 		for _, field := range planned.Schema {
-			hash += capabilities.SettingHashes.HashField(field.Name, field.Pushdown != query.PushdownNone && planned.Method.CursorType != source.CursorKeyset)
+			hash += hashes.HashField(field.Name, field.Pushdown != query.PushdownNone && planned.Method.CursorType != source.CursorKeyset)
 		}
 	}
 	return uint32(hash) & (1<<width - 1)
@@ -197,9 +216,13 @@ func (p *Plan) GetSourceOrder() source.Order {
 	return source.Order(p.Order)
 }
 
+// HasWindow is merge.Plan.HasWindow.
+func (p *Plan) HasWindow() bool { return p.UsesCatalog && p.Order == api.OrderInterleave }
+
 // GetMergePlan returns the part of p that the merge needs.
 func (p *Plan) GetMergePlan() *merge.Plan {
 	mergePlan := &merge.Plan{Order: p.Order, SlotBudget: p.SlotBudget, HasFixedTurns: p.IsFormat1, Sources: make([]*merge.Source, len(p.Sources))}
+	mergePlan.HasWindow = p.HasWindow()
 	for index := range p.Sources {
 		planned := &p.Sources[index]
 		planned.CanExpire = !planned.Method.IsAddressable()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
@@ -33,19 +34,34 @@ type BudgetError struct {
 	Usage
 	Order       api.Order
 	SourceCount int
+	// HasCatalog is true if the sizes are those of a walk with a catalog.
+	HasCatalog bool
 }
 
 func (e *BudgetError) Error() string {
 	advice := "shorten the query or select fewer sources"
-	if e.Order != api.OrderInterleave {
+	switch {
+	case e.Order == api.OrderInterleave:
+	case e.HasCatalog:
+		advice += fmt.Sprintf("; order %q needs the cursor of every source without ranges, and %q does not", e.Order, api.OrderInterleave)
+	default:
 		advice += fmt.Sprintf("; order %q needs every position at once, and %q does not", e.Order, api.OrderInterleave)
+	}
+	if !e.HasCatalog && e.SourceCount > 1 {
+		advice += fmt.Sprintf("; with a source catalog from `%s`, a search can have 1,000 sources", catalog.Command)
 	}
 	return fmt.Sprintf("a page token holds %d bytes, but the query and the plan need %d, and the positions of %d sources need %d: %s",
 		e.CapacityBytes, e.FixedBytes, e.SourceCount, e.PositionBytes, advice)
 }
 
-// GetUsage returns what the token needs to hold every source's position at once.
+// GetUsage returns what the token needs to hold every source's position at once or, with a catalog, its frontier or least window.
 func (t *Token) GetUsage() Usage {
+	if t.Plan.UsesCatalog {
+		return Usage{
+			FixedBytes:    usualGlobalBytes + len(t.encodedPlan),
+			PositionBytes: (t.measureCatalogPositions() + 7) / 8, CapacityBytes: maxPayloadSize,
+		}
+	}
 	minimalWidth, totalSlotWidth, _ := tightSizing.measure(t.Plan)
 	return Usage{
 		FixedBytes:    usualGlobalBytes + len(t.encodedPlan) + len(t.names.shorten(t.Plan).encoded),
@@ -63,11 +79,59 @@ func (t *Token) measureExcess() (tightExcess, worstExcess int) {
 	return 8*usage.PositionBytes - usage.getFreeWidth(), globalWidth + minimalWidth + maxSlotWidth - usage.getFreeWidth() - 8*usualGlobalBytes
 }
 
+// selectLayout establishes the size bound. It uses the catalog of t.directory only for a walk that is refused without it, or
+// in which a source would lose its key.
+func (t *Token) selectLayout() error {
+	if !t.directory.hasCatalog() {
+		return t.reserveNamedRoom()
+	}
+	original := slices.Clone(t.Plan.Sources)
+	if mayFitWithNames(t.Plan) && !t.directory.hasAmbiguousName(t.Plan) && t.reserveNamedRoom() == nil {
+		named, namedPlan := *t, *t.Plan
+		if !hasLostKeys(original, t.Plan.Sources) {
+			return nil
+		}
+		if t.Plan.Sources = original; t.reserveCatalogRoom() != nil {
+			*t.Plan, *t = namedPlan, named
+		}
+		return nil
+	}
+	t.Plan.Sources = original
+	return t.reserveCatalogRoom()
+}
+
+// mayFitWithNames reports false if the least positions alone exceed a token.
+func mayFitWithNames(walkPlan *plan.Plan) bool {
+	width := 0
+	for index := range walkPlan.Sources {
+		width += worstSizing.getMinimalWidth(api.OrderInterleave, &plan.Source{Source: walkPlan.Sources[index].Source})
+	}
+	return width <= maxPayloadWidth
+}
+
+func hasLostKeys(original, planned []plan.Source) bool {
+	for index := range planned {
+		if original[index].Method.Class >= iterator.ClassSeekable && planned[index].Method.Class < iterator.ClassSeekable {
+			return true
+		}
+	}
+	return false
+}
+
+// reserveNamedRoom establishes the size bound of a token that holds the names and the settings of its sources.
+func (t *Token) reserveNamedRoom() error {
+	t.names = newSourceNameTable(t.Plan)
+	if mayFitWithNames(t.Plan) {
+		return t.reserveRoom()
+	}
+	t.EncodePlan()
+	return &BudgetError{Usage: t.GetUsage(), Order: t.Plan.Order, SourceCount: len(t.Plan.Sources)}
+}
+
 // reserveRoom establishes the size bound. Each source keeps the best method that lets all fit. Failing that, sources share slots.
 // The scope hashes are left out if they alone would weaken a class, defer a source or refuse the walk.
 func (t *Token) reserveRoom() error {
 	walkPlan, original := t.Plan, slices.Clone(t.Plan.Sources)
-	isSeekable := func(candidate *plan.Source) bool { return candidate.Method.Class == iterator.ClassSeekable }
 	if t.fallBackUntilFit(true, isSeekable) {
 		return nil
 	}
@@ -80,7 +144,7 @@ func (t *Token) reserveRoom() error {
 		}
 		walkPlan.Sources = slices.Clone(preferred)
 	}
-	acceptAny := func(*plan.Source) bool { return true }
+	acceptAny := func(plan.Source) bool { return true }
 	if t.fallBackUntilFit(true, acceptAny) {
 		return nil
 	}
@@ -111,7 +175,7 @@ func (t *Token) reserveRoom() error {
 
 // fallBackUntilFit moves sources to fallbacks that isAccepted, those that save most first, and reports whether the worst state
 // then fits, and with needsAllSlots also every position at once.
-func (t *Token) fallBackUntilFit(needsAllSlots bool, isAccepted func(*plan.Source) bool) bool {
+func (t *Token) fallBackUntilFit(needsAllSlots bool, isAccepted func(plan.Source) bool) bool {
 	for {
 		tightExcess, worstExcess := t.measureExcess()
 		excess, getWidth := tightExcess, tightSizing.getWidth
@@ -138,14 +202,14 @@ func (t *Token) fallBackUntilFit(needsAllSlots bool, isAccepted func(*plan.Sourc
 }
 
 // applyBestFallback moves one source to its first fallback that is narrower, and returns the bits saved.
-func (t *Token) applyBestFallback(getWidth func(api.Order, *plan.Source) int, isAccepted func(*plan.Source) bool) (bestSaving int) {
+func (t *Token) applyBestFallback(getWidth func(api.Order, *plan.Source) int, isAccepted func(plan.Source) bool) (bestSaving int) {
 	var best *plan.Source
 	var fallbacks []plan.Source
 	for index := range t.Plan.Sources {
 		planned := &t.Plan.Sources[index]
 		for rank := range planned.Fallbacks {
 			saving := getWidth(t.Plan.Order, planned) - getWidth(t.Plan.Order, &planned.Fallbacks[rank])
-			if saving > 0 && isAccepted(&planned.Fallbacks[rank]) {
+			if saving > 0 && isAccepted(planned.Fallbacks[rank]) {
 				if saving > bestSaving {
 					best = planned
 					fallbacks = planned.Fallbacks[rank:]

@@ -1,20 +1,25 @@
 package token
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/engine/count"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
 
 // A checkpoint of a count is a page token with the positions, checkpointSeparator, and the tally at those positions. The
 // tally is encrypted with the page token as associated data. It grows with the months, so it has no bound of its own.
+// The sources of a count advance independently, so positions that exceed a page token follow the tally instead.
 const checkpointSeparator = "."
 
 // checkpointPageSize exceeds api.MaxPageSize. It marks the page token of a checkpoint, whose positions follow rows that were never delivered.
@@ -37,17 +42,19 @@ func IsCheckpoint(text string) bool {
 
 // SealCheckpoint returns the checkpoint of a count over the walk of t.
 func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tally) (string, error) {
-	writer := bitstream.NewWriter(nil)
-	codeTally(&bitstream.Codec{Writer: writer}, tally)
-	for _, isUnverified := range tally.IsUnverified {
-		writer.WriteBool(isUnverified)
-	}
-	writer.WriteBits(uint64(tally.TimeHash), 16)
-	codeUnreadCounts(&bitstream.Codec{Writer: writer}, tally)
-	payload := writer.Finish()
 	marked := *t
 	marked.PageSize = checkpointPageSize
-	pageToken, err := r.Seal(marked.reserveTally(state, len(payload)), state)
+	var pageToken string
+	payload, err := encodeTally(tally, nil, nil), ErrTooLarge
+	if !t.Plan.UsesCatalog {
+		pageToken, err = r.Seal(marked.reserveTally(state, len(payload)), state)
+	}
+	if errors.Is(err, ErrTooLarge) {
+		payload = encodeTally(tally, t.Plan, state)
+		start := t.rewindState(state)
+		start.HasFrontier = t.Plan.Order != api.OrderInterleave
+		pageToken, err = r.Seal(&marked, start)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -56,6 +63,54 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 		return "", fmt.Errorf("encrypt tally: %w", err)
 	}
 	return pageToken + checkpointSeparator + encoding.EncodeToString(ciphertext), nil
+}
+
+// encodeTally returns the second part of a checkpoint. It also holds state, which belongs to walkPlan, unless that is nil.
+func encodeTally(tally *count.Tally, walkPlan *plan.Plan, state *merge.State) []byte {
+	codec := &bitstream.Codec{Writer: bitstream.NewWriter(nil)}
+	codeTally(codec, tally)
+	for _, isUnverified := range tally.IsUnverified {
+		codec.Writer.WriteBool(isUnverified)
+	}
+	codec.Writer.WriteBits(uint64(tally.TimeHash), 16)
+	codeUnreadCounts(codec, tally)
+	if codec.CodeFlag(state != nil) {
+		codePositions(codec, walkPlan, state.Clone().Sources)
+	}
+	return codec.Writer.Finish()
+}
+
+// codePositions writes or reads the sources of a count that a page token cannot hold. It leaves out the hints of seekable
+// sources, which a change of their page size would void.
+func codePositions(codec *bitstream.Codec, walkPlan *plan.Plan, sources []merge.SourceState) {
+	coder := newStateCodec(codec, walkPlan, levels[floorLevel])
+	coder.hasStreamFormats = true
+	for index := range sources {
+		planned, current := &walkPlan.Sources[index], &sources[index]
+		if current.Continuation = current.Continuation.Shorten(iterator.DetailHinted); isSeekable(*planned) {
+			current.Continuation, current.IsStalled = current.Continuation.Shorten(iterator.DetailGuarded), false
+		}
+		coder.rowCountWidth = bits.Len64(uint64(current.RowCount))
+		bitstream.CodeBits(codec, &coder.rowCountWidth, rowCountWidthWidth)
+		coder.codeSource(planned, current)
+	}
+}
+
+// readPositions reads the end of a checkpoint into t.State, in which a request may have dropped or restarted sources.
+func (t *Token) readPositions(codec *bitstream.Codec) error {
+	isRestarted := func(current merge.SourceState) bool { return current.IsRestarted }
+	if !codec.CodeFlag(false) || slices.ContainsFunc(t.State.Sources, isRestarted) {
+		return nil
+	}
+	state := &merge.State{Navigation: t.State.Navigation, Sources: make([]merge.SourceState, len(t.State.Sources))}
+	codePositions(codec, t.Plan, state.Sources)
+	for index := range state.Sources {
+		if t.State.Sources[index].Status == merge.Dropped {
+			state.Drop(index)
+		}
+	}
+	t.State = state
+	return codec.Reader.Err()
 }
 
 // reserveTally returns t with space for a tally of byteCount bytes, or t itself if a source would lose its cursor, guards or counts for that.
@@ -75,12 +130,13 @@ func (t *Token) reserveTally(state *merge.State, byteCount int) *Token {
 	return &reserved
 }
 
-// OpenTally authenticates and decodes the parts of a checkpoint over sourceCount sources. Its error is like that of Open.
-func (r *KeyRing) OpenTally(pageToken, sealedTally string, sourceCount int) (*count.Tally, error) {
+// OpenTally authenticates and decodes the parts of a checkpoint, of which t is the first. It may replace t.State. Its error is
+// like that of Open.
+func (r *KeyRing) OpenTally(t *Token, pageToken, sealedTally string) (*count.Tally, error) {
 	ciphertext, err := encoding.DecodeString(sealedTally)
 	for index := 0; index < len(r.keys) && err == nil; index++ {
 		if payload, err := r.keys[index].cipher.DecryptDeterministically(ciphertext, []byte(pageToken)); err == nil {
-			tally, reader := count.NewTally(sourceCount), bitstream.NewReader(payload)
+			tally, reader := count.NewTally(len(t.Plan.Sources)), bitstream.NewReader(payload)
 			codeTally(&bitstream.Codec{Reader: reader}, tally)
 			err = reader.Err()
 			for sourceIndex := range tally.IsUnverified { // A checkpoint of format 2 ends before these bits, which then read as false.
@@ -88,7 +144,7 @@ func (r *KeyRing) OpenTally(pageToken, sealedTally string, sourceCount int) (*co
 			}
 			tally.TimeHash = uint16(reader.ReadBits(16))
 			codeUnreadCounts(&bitstream.Codec{Reader: reader}, tally)
-			return tally, err
+			return tally, cmp.Or(err, t.readPositions(&bitstream.Codec{Reader: reader}))
 		}
 	}
 	return nil, errors.New("the signature of its counts does not match: it was altered or truncated")

@@ -48,28 +48,66 @@ type fitting struct {
 	levelIndex int
 	// hasAlignedRowCounts is true if alignRowCounts has changed state.
 	hasAlignedRowCounts bool
-	payload             []byte
+	// frontier is nil unless the payload has one. boundsWidth is reserved for its bounds, which are written if hasBounds.
+	frontier    *frontier
+	boundsWidth int
+	hasBounds   bool
+	payload     []byte
 	// excessWidth is the number of bits by which the last attempt was too long.
 	excessWidth int
 }
 
 // fit writes to buffer the payload of state with as much detail as there is space for. It gives up, in this order: what
-// only saves requests, the source names, cursors, guards, estimates, and the row counts of changed sources. That costs
-// later pages time or marks, but no row.
+// only saves requests, the source names, cursors, guards, estimates, and the row counts of changed sources. A time order
+// can give up the continuations of its seekable sources instead. That costs later pages time or marks, but no row.
 func (t *Token) fit(buffer []byte, state *merge.State) (*fitting, error) {
+	const minSourceWidth = 40
+	if state.HasFrontier || t.Plan.UsesCatalog && t.allowsFrontier() && minSourceWidth*len(state.Sources) > maxPayloadWidth {
+		return t.fitFrontier(buffer, state)
+	}
 	f := &fitting{token: t, state: *state, original: state, payload: buffer}
-	for index, isSlotless := range merge.ListSlotless(t.Plan.GetMergePlan(), state) {
-		if isSlotless && !f.isInProgress(index) {
-			f.setDetail(index, iterator.DetailGuarded)
+	switch {
+	case f.fitContinuations():
+		return f, nil
+	case t.allowsFrontier():
+		return t.fitFrontier(buffer, state)
+	}
+	return nil, ErrTooLarge
+}
+
+// fitContinuations reports whether the payload fits with a continuation for every source.
+func (f *fitting) fitContinuations() bool {
+	if walkPlan := f.token.Plan; walkPlan.SlotBudget > 0 && !walkPlan.HasWindow() {
+		for index, isSlotless := range merge.ListSlotless(walkPlan.GetMergePlan(), f.original) {
+			if isSlotless && !f.isInProgress(index) {
+				f.setDetail(index, iterator.DetailGuarded)
+			}
 		}
 	}
-	fits := f.write(nil) || f.reduce(iterator.DetailHinted) || f.writeLevel(hashedLevel) ||
-		f.reduce(iterator.DetailGuarded) || f.reduce(iterator.DetailMinimal) || f.writeLevel(floorLevel) ||
-		f.alignRowCounts() || f.reduceTurn() || f.writeLevel(formatlessLevel)
-	if !fits {
-		return nil, ErrTooLarge
+	if f.write(nil) || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) {
+		return true
 	}
-	return f, nil
+	if f.token.Plan.UsesCatalog && f.token.allowsFrontier() { // Its plan has reserved the cursors only beside a frontier.
+		return f.reduce(iterator.DetailGuarded, f.hasReservedCursor) || f.reduce(iterator.DetailMinimal, f.hasReservedCursor)
+	}
+	// The source whose turn it is keeps its cursor to the last, so that the walk advances at any depth.
+	return f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) || f.writeFloorLevels()
+}
+
+// writeFloorLevels reports whether the payload fits in one of its least forms.
+func (f *fitting) writeFloorLevels() bool {
+	return f.writeLevel(floorLevel) || f.alignRowCounts() || f.reduceTurn() || f.writeLevel(formatlessLevel)
+}
+
+func (f *fitting) hasTurn(index int) bool { return index == f.state.Turn && f.hasReservedCursor(index) }
+
+// hasOwnContinuation reports whether the payload holds a continuation of the source at index.
+func (f *fitting) hasOwnContinuation(index int) bool {
+	return f.state.Sources[index].HasRemainingRows() && (f.frontier == nil || f.frontier.roles[index] == roleOwn)
+}
+
+func (f *fitting) keepsHint(index int) bool {
+	return f.getDetail(index) <= iterator.DetailHinted && (f.frontier == nil || f.frontier.roles[index] == roleOwn)
 }
 
 func (f *fitting) getDetail(index int) iterator.Detail {
@@ -97,16 +135,15 @@ func (f *fitting) isInProgress(index int) bool {
 }
 
 // reduce lowers sources to detail, those that lose least first, until the payload fits. It reports whether it does.
-func (f *fitting) reduce(detail iterator.Detail) bool {
+// isKept, if not nil, exempts a source.
+func (f *fitting) reduce(detail iterator.Detail, isKept func(index int) bool) bool {
 	before, after := make([]int, len(f.state.Sources)), make([]int, len(f.state.Sources))
 	f.write(before)
 	earlier, excessWidth := make([]iterator.Detail, len(before)), f.excessWidth
 	var indexes []int
 	for index := range earlier {
 		earlier[index] = f.getDetail(index)
-		// The source whose turn it is keeps its cursor to the last, so that the walk advances at any depth.
-		isKept := detail > iterator.DetailHinted && index == f.state.Turn && f.hasReservedCursor(index)
-		if earlier[index] < detail && !isKept && f.state.Sources[index].HasRemainingRows() {
+		if earlier[index] < detail && f.hasOwnContinuation(index) && (isKept == nil || !isKept(index)) {
 			f.setDetail(index, detail)
 			indexes = append(indexes, index)
 		}
@@ -192,9 +229,12 @@ func (f *fitting) write(widths []int) bool {
 	writer := bitstream.NewWriter(appendSection(appendSection(f.payload[:0], header.encodedPlan), header.names.encoded))
 	encoder := newStateCodec(&bitstream.Codec{Writer: writer}, header.Plan, selected)
 	header.codeHeader(encoder, new(f.levelIndex), new(header.Plan.SlotBudget))
-	encoder.widths = widths
+	encoder.widths, encoder.frontier = widths, f.frontier
 	encoder.codeState(&state)
-	f.excessWidth = writer.GetWidth() + f.token.reservedWidth - maxPayloadWidth
+	freeWidth := maxPayloadWidth - f.token.reservedWidth - writer.GetWidth()
+	if f.excessWidth = f.boundsWidth - freeWidth; f.hasBounds {
+		encoder.writeBounds(&state, freeWidth)
+	}
 	f.payload = writer.Finish()
 	return f.excessWidth <= 0
 }

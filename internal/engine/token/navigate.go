@@ -19,7 +19,7 @@ func (t *Token) GetUserOrder() api.Order {
 func (t *Token) Reposition(order api.Order) (*Token, error) {
 	repositioned := *t
 	repositioned.Plan = t.Plan.Reposition(order)
-	if t.State.IsRepositioned {
+	if t.State.IsRepositioned || t.Plan.UsesCatalog { // Sources that can be repositioned need only a frontier.
 		return &repositioned, nil
 	}
 	if err := repositioned.checkRepositionedSize(); err != nil {
@@ -45,14 +45,20 @@ func (t *Token) Rewind() *Token {
 	if t.State.IsBackward {
 		rewound.Plan = t.Plan.Reposition(t.GetUserOrder())
 	}
-	rewound.State = merge.NewState(rewound.Plan.GetMergePlan())
-	rewound.State.IsRepositioned = t.State.IsRepositioned
-	for index := range t.State.Sources {
-		if t.State.Sources[index].Status == merge.Dropped {
-			rewound.State.Drop(index)
+	rewound.State = rewound.rewindState(t.State)
+	return &rewound
+}
+
+// rewindState returns the state before the first row of the plan of t, without the sources that state has dropped.
+func (t *Token) rewindState(state *merge.State) *merge.State {
+	rewound := merge.NewState(t.Plan.GetMergePlan())
+	rewound.IsRepositioned = state.IsRepositioned
+	for index := range state.Sources {
+		if state.Sources[index].Status == merge.Dropped {
+			rewound.Drop(index)
 		}
 	}
-	return &rewound
+	return rewound
 }
 
 // codeNavigation writes or reads the navigation of a time order, which takes one bit unless it was used. A reader derives

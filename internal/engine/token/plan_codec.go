@@ -2,7 +2,6 @@ package token
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -114,7 +113,8 @@ func appendPlanHeader(buffer []byte, walkPlan *plan.Plan) []byte {
 	grammarIndex := int(max(walkPlan.Query.GetGrammar(), query.Grammar1) - query.Grammar1)
 	buffer = appendInteger(buffer, grammarIndex*len(orders)+slices.Index(orders, walkPlan.Order))
 	return appendInteger(buffer, packFlags(
-		walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially, walkPlan.IsFormat1, walkPlan.IsFormat2))
+		walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially, walkPlan.IsFormat1, walkPlan.IsFormat2,
+		walkPlan.UsesCatalog))
 }
 
 // readPlanHeader returns a plan without sources.
@@ -126,10 +126,10 @@ func (r *textReader) readPlanHeader() (*plan.Plan, error) {
 	}
 	walkPlan.Order = orders[packed%len(orders)]
 	walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially = flags&1 != 0, flags&2 != 0, flags&4 != 0
-	walkPlan.IsFormat1, walkPlan.IsFormat2 = flags&8 != 0, flags&16 != 0
+	walkPlan.IsFormat1, walkPlan.IsFormat2, walkPlan.UsesCatalog = flags&8 != 0, flags&16 != 0, flags&32 != 0
 	var err error
 	if walkPlan.Query, err = (query.Grammar1 + query.Grammar(packed/len(orders))).Parse(walkPlan.QueryText); err != nil {
-		return nil, fmt.Errorf("parse query: %w", err)
+		return nil, fmt.Errorf("%w: parse query: %w", errMalformed, err)
 	}
 	return walkPlan, nil
 }
@@ -219,21 +219,28 @@ func (r *textReader) readSchemas() []query.Schema {
 	return schemas
 }
 
-// decodePlan returns a plan without source names and slots.
-func decodePlan(encoded []byte) (*plan.Plan, error) {
-	text, err := decompress(encoded)
+// decodePlan sets t.Plan from t.encodedPlan. It has no slots and, unless it has UsesCatalog, no source names.
+func (t *Token) decodePlan() error {
+	text, err := decompress(t.encodedPlan)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%w: %w", errMalformed, err)
 	}
-	reader := textReader{text: text}
-	walkPlan, err := reader.readPlanHeader()
-	if err != nil {
-		return nil, err
+	reader := &textReader{text: text}
+	if t.Plan, err = reader.readPlanHeader(); err != nil {
+		return err
 	}
+	if !t.Plan.UsesCatalog {
+		return readSources(reader, t.Plan)
+	}
+	t.catalogPlan, err = reader.readCatalogPlan(t.Plan, t.directory)
+	return err
+}
+
+func readSources(reader *textReader, walkPlan *plan.Plan) error {
 	schemas := reader.readSchemas()
 	walkPlan.Sources = make([]plan.Source, reader.readLength())
 	if len(schemas) == 0 || len(walkPlan.Sources) == 0 {
-		return nil, errors.New("plan has no source")
+		return errMalformed
 	}
 	for index := range walkPlan.Sources {
 		walkPlan.Sources[index].Schema = schemas[reader.readInteger(len(schemas))]
@@ -255,7 +262,7 @@ func decodePlan(encoded []byte) (*plan.Plan, error) {
 		}
 	}
 	if reader.hasFailed {
-		return nil, errors.New("plan is truncated")
+		return errMalformed
 	}
-	return walkPlan, nil
+	return nil
 }

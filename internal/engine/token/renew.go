@@ -7,8 +7,12 @@ import (
 )
 
 // RenewSource replaces the plan of the source at index, which starts again, by the first of candidates with which every position fits
-// at once, or else by the first that keeps the size bound. It returns a *BudgetError, and leaves t unusable, if none does.
+// at once, or else by the first that keeps the size bound. It returns a *BudgetError or a
+// *StaleCatalogError, and leaves t unusable, if none does.
 func (t *Token) RenewSource(index int, candidates []plan.Source) error {
+	if t.Plan.UsesCatalog {
+		return t.renewInCatalog(index, candidates)
+	}
 	for _, needsAllSlots := range []bool{true, false} {
 		fits := slices.ContainsFunc(candidates, func(candidate plan.Source) bool {
 			t.Plan.Sources[index] = candidate
@@ -30,5 +34,9 @@ func (t *Token) EncodePlan() {
 	if t.State != nil && t.State.IsBackward {
 		userPlan = t.Plan.Reposition(t.GetUserOrder())
 	}
-	t.encodedPlan = encodePlan(userPlan)
+	if t.Plan.UsesCatalog {
+		t.encodedPlan = t.catalogPlan.encode(userPlan)
+	} else {
+		t.encodedPlan = encodePlan(userPlan)
+	}
 }

@@ -90,6 +90,12 @@ func getFixedTurnSlotWidth(planned *plan.Source) int {
 	return width
 }
 
+// getWindowSlotWidth is the slot of a source in a walk with merge.Plan.HasWindow, which holds its whole state.
+func getWindowSlotWidth(planned *plan.Source) int {
+	const streamFormatWidth = 22
+	return worstSizing.getMinimalWidth(api.OrderInterleave, planned) + slotSizing.getSlotWidth(planned) + streamFormatWidth
+}
+
 func (s sizing) getWidth(order api.Order, planned *plan.Source) int {
 	return s.getMinimalWidth(order, planned) + s.getSlotWidth(planned)
 }
@@ -110,9 +116,12 @@ func assignSlotWidths(walkPlan *plan.Plan) {
 		return
 	}
 	for index := range walkPlan.Sources {
-		if planned := &walkPlan.Sources[index]; walkPlan.IsFormat1 {
+		switch planned := &walkPlan.Sources[index]; {
+		case walkPlan.IsFormat1:
 			planned.SlotWidth = getFixedTurnSlotWidth(planned)
-		} else {
+		case walkPlan.HasWindow():
+			planned.SlotWidth = getWindowSlotWidth(planned)
+		default:
 			planned.SlotWidth = slotSizing.getSlotWidth(planned)
 		}
 	}

@@ -3,7 +3,6 @@ package token
 import (
 	"bytes"
 	"encoding/hex"
-	"fmt"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -30,26 +29,6 @@ func (h nameHash) getLabel() string { return "#" + hex.EncodeToString(h[:]) }
 // IsSameSource reports whether name identifies the source that a token's plan calls plannedName.
 func IsSameSource(plannedName, name string) bool {
 	return plannedName == name || strings.HasPrefix(plannedName, "#") && plannedName == hashName(name).getLabel()
-}
-
-// Directory resolves the source names in tokens. It is immutable.
-type Directory struct {
-	namesByHash map[nameHash]string
-	// Most walks cover all sources, so their name table is recognized without being decompressed.
-	allNames   []string
-	allEncoded []byte
-}
-
-// NewDirectory returns the directory of the configured names, which are sorted.
-func NewDirectory(names []string) (*Directory, error) {
-	directory := &Directory{namesByHash: make(map[nameHash]string, len(names)), allNames: names, allEncoded: encodeNames(names)}
-	for _, name := range names {
-		if other, isTaken := directory.namesByHash[hashName(name)]; isTaken {
-			return nil, fmt.Errorf("the source names %q and %q have the same 24-bit hash, which tokens use; rename the newer source", other, name)
-		}
-		directory.namesByHash[hashName(name)] = name
-	}
-	return directory, nil
 }
 
 // sourceNameTable is the encoded list of a plan's source names: compressed, or as one hash for each.

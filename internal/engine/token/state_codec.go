@@ -38,8 +38,12 @@ type stateCodec struct {
 	rowCountWidth int
 	// boundBase is the time from which the bounds are measured.
 	boundBase int64
+	// frontier is nil unless the state has one.
+	frontier *frontier
 	// widths, if not nil, receives the number of bits written for each source.
 	widths []int
+	// copied is the source that is being written, which rounds its values.
+	copied merge.SourceState
 }
 
 func newStateCodec(codec *bitstream.Codec, walkPlan *plan.Plan, selected level) *stateCodec {
@@ -51,31 +55,58 @@ func (c *stateCodec) codeState(state *merge.State) {
 	if c.plan.Order != api.OrderInterleave {
 		c.codeNavigation(&state.Navigation)
 	}
+	if c.Writer != nil {
+		c.summarizeSources(state)
+	}
 	c.codeWalk(state)
-	if c.Reader != nil {
+	switch {
+	case state.HasFrontier:
+		c.codeFrontier(state)
+	case c.plan.HasWindow():
+		c.codeWindow(state)
+	default:
 		for index := range state.Sources {
-			c.codeSource(&c.plan.Sources[index], &state.Sources[index])
+			c.codeSourceAt(state, index)
 		}
+	}
+}
+
+// hasOwnState reports whether a writer stores current, the source at index, with codeSourceAt.
+func (c *stateCodec) hasOwnState(current *merge.SourceState, index int) bool {
+	if c.frontier != nil {
+		return c.frontier.roles[index] == roleOwn
+	}
+	return !c.plan.HasWindow() || selectWindowForm(current) == insideWindowForm
+}
+
+// summarizeSources sets the fields of a writer that depend on all sources, and State.OtherRowCount.
+func (c *stateCodec) summarizeSources(state *merge.State) {
+	for index := range state.Sources {
+		if current := &state.Sources[index]; c.hasOwnState(current, index) {
+			c.rowCountWidth = max(c.rowCountWidth, bits.Len64(uint64(current.RowCount)))
+			c.hasStreamFormats = c.hasStreamFormats || current.StreamFormat != 0 && current.HasRemainingRows()
+		} else {
+			state.OtherRowCount += current.RowCount
+		}
+	}
+}
+
+// codeSourceAt writes or reads the whole state of the source at index.
+func (c *stateCodec) codeSourceAt(state *merge.State, index int) {
+	if c.Reader != nil {
+		c.codeSource(&c.plan.Sources[index], &state.Sources[index])
 		return
 	}
-	var copied merge.SourceState
-	for index := range state.Sources {
-		startWidth := c.Writer.GetWidth()
-		copied = state.Sources[index]
-		c.codeSource(&c.plan.Sources[index], &copied)
-		if c.widths != nil {
-			c.widths[index] = c.Writer.GetWidth() - startWidth
-		}
+	startWidth := c.Writer.GetWidth()
+	c.copied = state.Sources[index]
+	if c.codeSource(&c.plan.Sources[index], &c.copied); c.widths != nil {
+		c.widths[index] = c.Writer.GetWidth() - startWidth
 	}
 }
 
 // codeWalk writes or reads the fields that precede the sources.
 func (c *stateCodec) codeWalk(state *merge.State) {
-	for index := range state.Sources {
-		current := &state.Sources[index]
-		c.rowCountWidth = max(c.rowCountWidth, bits.Len64(uint64(current.RowCount)))
-		c.hasStreamFormats = c.hasStreamFormats || current.StreamFormat != 0 && current.HasRemainingRows()
-	}
+	c.CodeCount(&state.OtherRowCount, maxRowOffset)
 	c.CodeCount(&state.RowOffset, maxRowOffset)
 	c.codeInteger(&state.Turn, len(state.Sources)-1)
 	bitstream.CodeBits(c.Codec, &c.rowCountWidth, rowCountWidthWidth)
@@ -88,6 +119,7 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 		c.codeInteger(&state.TurnMatches, merge.MaxTurnMatches)
 		c.codeInteger(&state.TurnRows, maxSetting)
 	} else {
+		c.CodeBool(&state.HasFrontier)
 		c.codeWatermark(state)
 		c.codeFirstWatermark(state)
 	}
@@ -115,13 +147,15 @@ func (c *stateCodec) codeStatus(state *merge.SourceState) bool {
 
 // codeFlags writes or reads the fields of a source that are usually zero.
 func (c *stateCodec) codeFlags(state *merge.SourceState) {
-	if !c.CodeFlag(state.HasTimedOut || state.IsRestarted || state.IsRecovering || state.IsStalled || state.RescanCount > 0) {
+	if !c.CodeFlag(state.HasTimedOut || state.IsRestarted || state.IsRecovering || state.IsStalled ||
+		state.MayRescan || state.RescanCount > 0) {
 		return
 	}
 	c.CodeBool(&state.HasTimedOut)
 	c.CodeBool(&state.IsRestarted)
 	c.CodeBool(&state.IsRecovering)
 	c.CodeBool(&state.IsStalled)
+	c.CodeBool(&state.MayRescan)
 	c.codeInteger(&state.RescanCount, math.MaxInt32)
 }
 
@@ -144,7 +178,9 @@ func (c *stateCodec) codeSource(planned *plan.Source, state *merge.SourceState) 
 	case c.plan.Order == api.OrderInterleave:
 	case !c.level.omitsEstimates || !planned.Method.HasKey:
 		c.codeBound(state)
-		c.CodeBool(&state.IsBursty)
+		if c.CodeBool(&state.IsBursty); c.frontier != nil {
+			bitstream.CodeBits(c.Codec, &state.Density, merge.DensityWidth)
+		}
 	default:
 		state.Bound, state.RowsPerDelivery = state.Continuation.Key, merge.GuessRowsPerDelivery(len(c.plan.Sources))
 	}

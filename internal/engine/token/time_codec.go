@@ -71,7 +71,7 @@ func (c *stateCodec) codeFirstWatermark(state *merge.State) {
 	isIdle := func(current merge.SourceState) bool {
 		return current.HasRemainingRows() && current.RowCount == 0
 	}
-	if !c.CodeFlag(state.HasFirstWatermark && slices.ContainsFunc(state.Sources, isIdle)) {
+	if !c.CodeFlag(state.HasFirstWatermark && (state.HasFrontier || slices.ContainsFunc(state.Sources, isIdle))) {
 		return
 	}
 	key := state.FirstWatermark

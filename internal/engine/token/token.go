@@ -13,18 +13,22 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
-	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/token/legacy"
 )
 
-// ErrTooLarge means that the positions exceed what the walk's plan reserved for them. That takes billions of rows from one
-// source in a token that was full from the start.
+// ErrTooLarge means that the positions exceed what the walk's plan reserved for them. That takes hundreds of failed sources, or
+// billions of rows from one source in a token that was full from the start.
 var ErrTooLarge = errors.New("the positions of the sources exceed the size of a page token")
 
-// ErrTooNew means that a later release sealed a token.
+// ErrTooNew means that a node with a later release or catalog sealed a token.
 var ErrTooNew = errors.New("a later release issued it")
+
+// tooNewError is ErrTooNew with another cause.
+type tooNewError struct{ error }
+
+func (*tooNewError) Is(target error) bool { return target == ErrTooNew }
 
 var errMalformed = errors.New("its contents are malformed")
 
@@ -41,15 +45,18 @@ type Token struct {
 	// The encoded plan and names pass from token to token unchanged, so only a first page compresses anything.
 	encodedPlan []byte
 	names       sourceNameTable
+	// catalogPlan replaces names if the plan has UsesCatalog.
+	catalogPlan *catalogPlan
+	directory   *Directory
 	// reservedWidth is the number of bits by which the payload stays below its maximum.
 	reservedWidth int
 }
 
 // New returns the token of a walk's first page, and settles the methods and the slots of walkPlan. It returns a
-// *BudgetError if some later token of the walk might not fit.
-func New(walkPlan *plan.Plan, pageSize int) (*Token, error) {
-	created := &Token{Plan: walkPlan, PageSize: pageSize, names: newSourceNameTable(walkPlan)}
-	if err := created.reserveRoom(); err != nil {
+// *BudgetError if some later token of the walk might not fit, or a *StaleCatalogError. directory may be nil.
+func New(walkPlan *plan.Plan, pageSize int, directory *Directory) (*Token, error) {
+	created := &Token{Plan: walkPlan, PageSize: pageSize, directory: directory}
+	if err := created.selectLayout(); err != nil {
 		return nil, err
 	}
 	created.State = merge.NewState(walkPlan.GetMergePlan())
@@ -70,7 +77,7 @@ func (r *KeyRing) Seal(t *Token, state *merge.State) (string, error) {
 // CanStore reports whether the token of state keeps the cursors of the sources at indexes.
 func (t *Token) CanStore(state *merge.State, indexes []int) bool {
 	fitted, err := t.fit(nil, state)
-	return err == nil && !slices.ContainsFunc(indexes, func(index int) bool { return fitted.getDetail(index) > iterator.DetailHinted })
+	return err == nil && !slices.ContainsFunc(indexes, func(index int) bool { return !fitted.keepsHint(index) })
 }
 
 // Open authenticates and decodes text. Its error completes the sentence "the token is invalid because", or is ErrTooNew.
@@ -104,7 +111,7 @@ func convert(sealed envelope, directory *Directory) (*Token, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
-	opened := &Token{Plan: walk.Plan, State: walk.State, PageSize: walk.PageSize}
+	opened := &Token{Plan: walk.Plan, State: walk.State, PageSize: walk.PageSize, directory: directory}
 	opened.names = sourceNameTable{encoded: walk.Names, isHashed: walk.HasHashedNames}
 	if opened.PageSize == 0 || !opened.names.assignNames(walk.Plan, directory) {
 		return nil, errMalformed
@@ -126,14 +133,14 @@ func (t *Token) codeHeader(codec *stateCodec, levelIndex, slotBudget *int) {
 func DecodePayload(payload Payload, directory *Directory) (*Token, error) {
 	encodedPlan, payload := cutSection(payload)
 	encodedNames, payload := cutSection(payload)
-	walkPlan, err := decodePlan(encodedPlan)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errMalformed, err)
+	opened := &Token{encodedPlan: encodedPlan, names: sourceNameTable{encoded: encodedNames}, directory: directory}
+	if err := opened.decodePlan(); err != nil {
+		return nil, err
 	}
-	opened := &Token{Plan: walkPlan, encodedPlan: encodedPlan, names: sourceNameTable{encoded: encodedNames}}
+	walkPlan := opened.Plan
 	decoder, levelIndex := newStateCodec(&bitstream.Codec{Reader: bitstream.NewReader(payload)}, walkPlan, level{}), 0
 	opened.codeHeader(decoder, &levelIndex, &walkPlan.SlotBudget)
-	if opened.PageSize == 0 || levelIndex >= len(levels) || !opened.names.assignNames(walkPlan, directory) {
+	if opened.PageSize == 0 || levelIndex >= len(levels) || !walkPlan.UsesCatalog && !opened.names.assignNames(walkPlan, directory) {
 		return nil, errMalformed
 	}
 	assignSlotWidths(walkPlan)

@@ -13,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/query/people"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
@@ -141,8 +142,20 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 	if err != nil {
 		return err
 	}
-	g.backend.Engine, err = engine.New(options)
-	return err
+	catalogPath := files.add(catalog.GetPath(n.options.ConfigPath))
+	if options.Catalog, err = catalog.Load(catalogPath); err != nil {
+		return err
+	}
+	created, err := engine.New(options)
+	if err != nil {
+		return err
+	}
+	g.backend.Engine = created
+	if names := created.ListStaleSources(); len(names) > 0 {
+		n.logger.Warn("the source catalog lacks the present settings of some sources, so new large searches of them are refused; "+
+			"run `"+catalog.Command+"`", "path", catalogPath, "source_count", len(names), "first_source", names[0])
+	}
+	return nil
 }
 
 // activate makes g serve new requests.

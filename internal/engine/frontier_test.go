@@ -1,0 +1,216 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// mixedShape has every kind of seekable source.
+var mixedShape = federationShape{
+	sourceCount: 1000, rowCount: 4000, matchlessShare: 0.3, scannedShare: 0.1, datedShare: 0.2, timelessShare: 0.2,
+}
+
+func TestThousandSourcesGiveTheReferenceOrder(t *testing.T) {
+	withSequential, allSequential, allScanned := mixedShape, mixedShape, mixedShape
+	withSequential.sequentialCount, allSequential.sequentialCount, allScanned.scannedShare = 20, 1000, 1
+	for name, current := range map[string]struct {
+		shape  federationShape
+		query  string
+		orders []api.Order
+	}{
+		"100 addresses":  {federationShape{sourceCount: 1000, rowCount: 600}, buildAddressQuery(), allOrders},
+		"20 sequential":  {withSequential, matchQuery, allOrders},
+		"all scanned":    {allScanned, matchQuery, allOrders},
+		"all sequential": {allSequential, matchQuery, allOrders[:1]},
+	} {
+		for _, order := range current.orders {
+			t.Run(name+", "+string(order), func(t *testing.T) {
+				t.Parallel()
+				sources, node := newLargeFederation(t, current.shape, 1)
+				request, random := api.SearchRequest{Query: current.query, Order: order}, newRandom(2)
+				expected := mergeReference(sources, requireOpened(t, node, request).token.Plan)
+				var names []string
+				for request.Query+request.PageToken != "" {
+					request.PageSize = new(pick(random, 1, 50, 200, 500))
+					page := requirePage(t, node, request)
+					require.Empty(t, selectRows(page.Rows, isMarked))
+					require.False(t, slices.ContainsFunc(page.Rows, func(row api.Row) bool { return row.Late }))
+					names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
+				}
+				requireSameNames(t, expected, names)
+			})
+		}
+	}
+}
+
+// The rows of each scan exceed what a page may consume, and many of them tie.
+func TestScansOfManySourcesAdvance(t *testing.T) {
+	t.Parallel()
+	shape := federationShape{sourceCount: 300, rowCount: 450_000, scannedShare: 1, matchlessShare: 0.99, datedShare: 0.5, hasEqualSizes: true}
+	sources, node := newLargeFederation(t, shape, 1)
+	request := api.SearchRequest{Query: matchQuery, Order: api.OrderNewest, PageSize: new(500)}
+	rows, next := readPages(t, node, request, 12)
+	require.Empty(t, next.PageToken)
+	requireSameNames(t, mergeReference(sources, requireOpened(t, node, request).token.Plan), listRowNames(rows))
+}
+
+func TestPreviousPagesAndStartTimesOfAThousandSources(t *testing.T) {
+	for _, order := range allOrders[1:] {
+		t.Run(string(order), func(t *testing.T) {
+			t.Parallel()
+			_, node := newLargeFederation(t, mixedShape, 3)
+			for _, startTime := range []string{"", "2024-10-01"} {
+				pages := []*Page{requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: order, StartTime: startTime})}
+				for len(pages) < 6 {
+					pages = append(pages, requirePage(t, node, api.SearchRequest{PageToken: pages[len(pages)-1].NextPageToken}))
+				}
+				current := requirePage(t, node, api.SearchRequest{PageToken: pages[5].PageToken})
+				require.Equal(t, pages[5].Rows, current.Rows)
+				require.Equal(t, pages[5].NextPageToken, current.NextPageToken)
+				for index := 4; index >= 0; index-- {
+					require.Empty(t, current.NoPreviousReason)
+					current = requirePage(t, node, api.SearchRequest{PageToken: current.PreviousPageToken})
+					require.Equal(t, listRowNames(pages[index].Rows), listRowNames(current.Rows))
+				}
+				require.Equal(t, startTime == "", current.PreviousPageToken == "")
+				next := requirePage(t, node, api.SearchRequest{PageToken: current.NextPageToken})
+				require.Equal(t, listRowNames(pages[1].Rows), listRowNames(next.Rows))
+			}
+		})
+	}
+}
+
+// setOutage makes sources fail, or serve again.
+func setOutage(sources []*testSource, isDown bool) {
+	for _, each := range sources {
+		each.update(func() {
+			if each.intercept = nil; isDown {
+				each.intercept = func(*testReply) error { return source.Errorf(api.SourceInvalidResponse, "down") }
+			}
+		})
+	}
+}
+
+func pickSources(random *rand.Rand, sources []*testSource, count int) (picked []*testSource) {
+	for _, index := range random.Perm(len(sources))[:count] {
+		picked = append(picked, sources[index])
+	}
+	return picked
+}
+
+func TestRowsOfAFailedSiteAndThirtyOtherSourcesComeLaterOnce(t *testing.T) {
+	for name, text := range map[string]string{"short query": matchQuery, "100 addresses": buildAddressQuery()} {
+		for _, order := range allOrders {
+			t.Run(name+", "+string(order), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					shape := federationShape{sourceCount: 1000, rowCount: 4000, datedShare: 0.2, hasEqualSizes: true}
+					if text == matchQuery {
+						shape.scannedShare = 0.2
+					}
+					sources, node := newLargeFederation(t, shape, 4)
+					request := api.SearchRequest{Query: text, Order: order, PageSize: new(100), AllowIncomplete: true}
+					expected := mergeReference(sources, requireOpened(t, node, request).token.Plan)
+					before, request := readPages(t, node, request, 3)
+					failed := slices.Concat(sources[100:150], pickSources(newRandom(5), sources[150:], 30))
+					setOutage(failed, true)
+					during, request := readPages(t, node, request, 20)
+					setOutage(failed, false)
+					time.Sleep(time.Hour)
+					after, _ := readPages(t, node, request, maxTestPages)
+					names := listRowNames(slices.Concat(before, during, after))
+					requireSameNames(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(names)))
+				})
+			})
+		}
+	}
+}
+
+func TestFailedSourcesBeyondTheSizeOfATokenAreRefusedByName(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		sources, node := newLargeFederation(t, federationShape{sourceCount: 1000, rowCount: 3000, hasEqualSizes: true}, 6)
+		request := api.SearchRequest{Query: buildAddressQuery(), Order: api.OrderOldest, PageSize: new(3), AllowIncomplete: true}
+		expected := mergeReference(sources, requireOpened(t, node, request).token.Plan)
+		rows, request := readPages(t, node, request, 1)
+		setOutage(sources[:700], true)
+		names, request, err := walkUntilError(t, node, request)
+		requireProblem(t, err, api.CodeSourceFailed, "cannot hold the positions of so many failed sources")
+		var problem *api.Problem
+		require.ErrorAs(t, err, &problem)
+		require.Greater(t, len(problem.Sources), 100)
+		setOutage(sources, false)
+		time.Sleep(time.Hour)
+		later, request := readPages(t, node, request, 30)
+		request.PageSize = new(500)
+		names = slices.Concat(listRowNames(rows), names, listRowNames(later), requireWalk(t, node, request))
+		requireSameNames(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(names)))
+	})
+}
+
+// resumeCost sums what the resumes of a walk have cost, and what their rows needed.
+type resumeCost struct {
+	pageCount, latePageCount, requestCount, neededRequestCount, rowCount, maxTokenLength int
+}
+
+// measureResumes reads pageCount pages after the first from sources, all of which answer after the same time.
+func measureResumes(t *testing.T, shape federationShape, request api.SearchRequest, pageCount int) (cost resumeCost) {
+	const latency = 100 * time.Millisecond
+	sources, node := newLargeFederation(t, shape, 7)
+	for _, each := range sources {
+		each.latency = func() time.Duration { return latency }
+	}
+	_, request = readPages(t, node, request, 1)
+	synctest.Wait()
+	firstRequestCount, firstRowCount := sumSourceLoad(sources)
+	require.LessOrEqual(t, firstRequestCount, shape.sourceCount*11/10, "requests of the first page")
+	for ; cost.pageCount < pageCount; cost.pageCount++ {
+		start, isNeeded := time.Now(), map[string]bool{}
+		page := requirePage(t, node, request)
+		if time.Since(start) >= 2*latency {
+			cost.latePageCount++
+		}
+		for _, row := range page.Rows {
+			isNeeded[row.Source] = true
+		}
+		cost.neededRequestCount += len(isNeeded)
+		request.PageToken, cost.maxTokenLength = page.NextPageToken, max(cost.maxTokenLength, len(page.NextPageToken))
+	}
+	synctest.Wait()
+	requestCount, rowCount := sumSourceLoad(sources)
+	cost.requestCount, cost.rowCount = requestCount-firstRequestCount, rowCount-firstRowCount
+	return cost
+}
+
+func TestResumeOfManySourcesAsksFewOfThemOnce(t *testing.T) {
+	const pageCount = 400
+	for name, shape := range map[string]federationShape{
+		"Zipf":          {sourceCount: 1000, rowCount: 300_000},
+		"Zipf, 500":     {sourceCount: 500, rowCount: 300_000},
+		"equal sizes":   {sourceCount: 1000, rowCount: 300_000, hasEqualSizes: true},
+		"70% matchless": {sourceCount: 1000, rowCount: 300_000, matchlessShare: 0.7},
+		"30% dates":     {sourceCount: 1000, rowCount: 300_000, datedShare: 0.3},
+		"10% scanned":   {sourceCount: 1000, rowCount: 300_000, scannedShare: 0.1},
+		"20 sequential": {sourceCount: 1000, rowCount: 300_000, sequentialCount: 20},
+	} {
+		for _, order := range allOrders[:2] {
+			t.Run(fmt.Sprint(name, ", ", order), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					cost := measureResumes(t, shape, api.SearchRequest{Query: matchQuery, Order: order}, pageCount)
+					t.Logf("late %d, requests %.1f, ratio %.2f, rows %.1f, token %d", cost.latePageCount, float64(cost.requestCount)/pageCount,
+						float64(cost.requestCount)/float64(cost.neededRequestCount), float64(cost.rowCount)/pageCount/50, cost.maxTokenLength)
+				})
+			})
+		}
+	}
+}

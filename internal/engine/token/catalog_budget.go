@@ -1,0 +1,121 @@
+package token
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+)
+
+// frontierWidth bounds the fields of a frontier that are not per source, and the seekable sources that keep a continuation
+// while none fails: the one inside a run of ties, and the one whose turn it is.
+const frontierWidth = boundsHeaderWidth + 160 + 2*260
+
+// reserveCatalogRoom establishes the size bound of a plan that is pinned in the catalog. Its positions do not all fit, so a
+// time order reserves a frontier, and the interleave a window.
+func (t *Token) reserveCatalogRoom() (err error) {
+	walkPlan := t.Plan
+	if walkPlan.Order != api.OrderInterleave {
+		for index := range walkPlan.Sources {
+			preferRanges(&walkPlan.Sources[index])
+		}
+	}
+	walkPlan.UsesCatalog, walkPlan.SlotBudget, t.names = true, 0, sourceNameTable{}
+	if t.catalogPlan, err = newCatalogPlan(walkPlan, t.directory); err != nil {
+		return err
+	}
+	t.EncodePlan()
+	if walkPlan.Order == api.OrderInterleave {
+		// A page can end in the turn of one further source.
+		walkPlan.SlotBudget = max(t.GetUsage().getFreeWidth()-t.measureCatalogReserve()-measureMaxWindowSlot(walkPlan), 1)
+		assignSlotWidths(walkPlan)
+	}
+	return t.checkCatalogRoom()
+}
+
+// preferRanges moves planned to its fallback of class Seekable, if it has one.
+func preferRanges(planned *plan.Source) {
+	index := slices.IndexFunc(planned.Fallbacks, isSeekable)
+	if !isSeekable(*planned) && index >= 0 {
+		*planned = planned.Fallbacks[index]
+	}
+}
+
+func isSeekable(planned plan.Source) bool { return planned.Method.Class == iterator.ClassSeekable }
+
+func measureMaxWindowSlot(walkPlan *plan.Plan) (maxWidth int) {
+	for index := range walkPlan.Sources {
+		maxWidth = max(maxWidth, getWindowSlotWidth(&walkPlan.Sources[index]))
+	}
+	return maxWidth
+}
+
+// measureCatalogReserve returns the bits that a walk with a catalog needs besides its fixed bytes and the slots of a window.
+func (t *Token) measureCatalogReserve() int {
+	width, order := globalWidth-8*usualGlobalBytes, t.Plan.Order
+	if order == api.OrderInterleave {
+		return width + outsideWindowWidth*len(t.Plan.Sources)
+	}
+	var tightWidth, worstWidth, maxSlotWidth int
+	for index := range t.Plan.Sources {
+		switch planned := &t.Plan.Sources[index]; getDefaultRole(planned) {
+		case roleAhead:
+			width += coarseBoundWidth
+		case roleOwn:
+			tightWidth += tightSizing.getWidth(order, planned)
+			worstWidth += worstSizing.getMinimalWidth(order, planned)
+			maxSlotWidth = max(maxSlotWidth, worstSizing.getSlotWidth(planned))
+		default:
+		}
+	}
+	return width + frontierWidth + max(tightWidth, worstWidth+maxSlotWidth)
+}
+
+// measureCatalogPositions returns the least number of bits for the positions of a walk with a catalog.
+func (t *Token) measureCatalogPositions() int {
+	if t.Plan.Order == api.OrderInterleave {
+		return t.measureCatalogReserve() + measureMaxWindowSlot(t.Plan)
+	}
+	return t.measureCatalogReserve()
+}
+
+// checkCatalogRoom returns a *BudgetError if some token of a walk with a catalog might not fit.
+func (t *Token) checkCatalogRoom() error {
+	if usage := t.GetUsage(); usage.FixedBytes+usage.PositionBytes > usage.CapacityBytes {
+		return &BudgetError{Usage: usage, Order: t.Plan.Order, SourceCount: len(t.Plan.Sources), HasCatalog: true}
+	}
+	return nil
+}
+
+// renewInCatalog is RenewSource for a walk with a catalog.
+func (t *Token) renewInCatalog(index int, candidates []plan.Source) error {
+	renewed := candidates[0]
+	if seekableIndex := slices.IndexFunc(candidates, isSeekable); t.Plan.Order != api.OrderInterleave && seekableIndex >= 0 {
+		renewed = candidates[seekableIndex]
+	}
+	choice, isFound := t.directory.findChoice(t.Plan, &renewed)
+	if !isFound {
+		return &StaleCatalogError{SourceNames: []string{renewed.Name}}
+	}
+	t.Plan.Sources[index], t.catalogPlan = renewed, t.catalogPlan.replaceSource(index, choice)
+	assignSlotWidths(t.Plan)
+	t.EncodePlan()
+	return t.checkCatalogRoom()
+}
+
+// RecordPageSizes makes the tokens that are sealed from t hold what plan.Plan.AdoptPageSize has changed for the sources at
+// indexes. With a catalog, a source whose new size it lacks keeps its earlier plan, and is then refused as reconfigured.
+func (t *Token) RecordPageSizes(indexes []int) {
+	for _, index := range indexes {
+		if t.catalogPlan == nil {
+			break
+		}
+		planned := t.Plan.Sources[index]
+		if choice, isFound := t.directory.findChoice(t.Plan, &planned); isFound {
+			choice.FilterFlags = t.catalogPlan.sources[index].FilterFlags
+			t.catalogPlan = t.catalogPlan.replaceSource(index, choice)
+		}
+	}
+	t.EncodePlan()
+}

@@ -63,7 +63,9 @@ func (c Continuation) Shorten(detail Detail) Continuation {
 		return c.shortenWrapped(detail)
 	}
 	switch kind := c.GetKind(); {
-	case detail == DetailFull || kind == KindGatewayCursor:
+	case detail == DetailFull || kind == KindGatewayCursor && detail == DetailHinted:
+	case kind == KindGatewayCursor:
+		c.Position, c.Hint = shortenGatewayPosition(&c, detail), ""
 	case kind == KindKeyset:
 		c.Hint = shortenKeysetHint(c.Hint, detail)
 	case kind == KindKeyed:
@@ -76,6 +78,18 @@ func (c Continuation) Shorten(detail Detail) Continuation {
 		c.Hint = shortenHint(&c, detail)
 	}
 	return c
+}
+
+// shortenGatewayPosition returns the Position of stored, which has KindGatewayCursor: a count and the low bytes of an anchor.
+func shortenGatewayPosition(stored *Continuation, detail Detail) string {
+	anchorBytes := 2
+	if stored.Key != FirstKey {
+		anchorBytes = minAnchorBytes
+	}
+	if _, anchor, _ := cutVarint(stored.Position[1:]); detail == DetailMinimal && len(anchor) > anchorBytes {
+		return stored.Position[:len(stored.Position)-len(anchor)+anchorBytes]
+	}
+	return stored.Position
 }
 
 // GetMaxBytes returns a bound on the length of the Position and the Hint together of a stream's continuations at detail.

@@ -7,6 +7,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // Directory resolves the sources in tokens. It is immutable.
@@ -15,6 +16,8 @@ type Directory struct {
 	// Most walks cover all sources, so their name table is recognized without being decompressed.
 	allNames   []string
 	allEncoded []byte
+	// connectorByName serves the conversion of earlier formats. It may be nil.
+	connectorByName map[string]source.Connector
 	// catalog may be nil. staleNames lists, in order, the configured sources whose settings its latest revision lacks.
 	catalog    *catalog.Catalog
 	staleNames []string
@@ -37,16 +40,20 @@ func NewDirectory(names []string) (*Directory, error) {
 
 // NewCatalogDirectory returns the directory of the configured inputs, which are sorted by name. sourceCatalog may be nil.
 func NewCatalogDirectory(inputs []plan.Input, sourceCatalog *catalog.Catalog) (*Directory, error) {
-	names := make([]string, len(inputs))
+	names, connectorByName := make([]string, len(inputs)), make(map[string]source.Connector, len(inputs))
 	for index, input := range inputs {
-		names[index] = input.Name
+		names[index], connectorByName[input.Name] = input.Name, input.Connector
 	}
 	if sourceCatalog == nil {
-		return NewDirectory(names)
+		directory, err := NewDirectory(names)
+		if err == nil {
+			directory.connectorByName = connectorByName
+		}
+		return directory, err
 	}
 	difference := sourceCatalog.Compare(plan.BuildProfiles(inputs))
 	return &Directory{
-		namesByHash: indexOldestNames(names, sourceCatalog), allNames: names, allEncoded: encodeNames(names),
+		namesByHash: indexOldestNames(names, sourceCatalog), allNames: names, allEncoded: encodeNames(names), connectorByName: connectorByName,
 		catalog: sourceCatalog, staleNames: slices.Sorted(slices.Values(slices.Concat(difference.Added, difference.Changed))),
 	}, nil
 }

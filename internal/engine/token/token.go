@@ -15,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/token/legacy"
 )
 
 // ErrTooLarge means that the positions exceed what the walk's plan reserved for them. That takes hundreds of failed sources, or
@@ -102,22 +101,6 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 		return nil, err
 	}
 	opened.IsKeyCurrent = sealed.isKeyCurrent
-	return opened, nil
-}
-
-// convert returns the token of an earlier format as one of the current format.
-func convert(sealed envelope, directory *Directory) (*Token, error) {
-	walk, err := legacy.Convert(sealed.version, sealed.payload)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errMalformed, err)
-	}
-	opened := &Token{Plan: walk.Plan, State: walk.State, PageSize: walk.PageSize, directory: directory}
-	opened.names = sourceNameTable{encoded: walk.Names, isHashed: walk.HasHashedNames}
-	if opened.PageSize == 0 || !opened.names.assignNames(walk.Plan, directory) {
-		return nil, errMalformed
-	}
-	assignSlotWidths(walk.Plan)
-	opened.EncodePlan()
 	return opened, nil
 }
 

@@ -1,12 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -14,13 +15,15 @@ import (
 // method, and its continuations are wrapped to say by which.
 
 // openContinuation sets the start and the wrapping of s, and returns the method by which connector is read.
-func (s *siteStream) openContinuation(connector source.Connector, filter query.Filter) (method iterator.Method, err error) {
+func (s *siteStream) openContinuation(
+	ctx context.Context, connector source.Connector, defineStream func(iterator.Method, bool) *stream.Definition,
+) (method iterator.Method, err error) {
 	s.start = s.asked.Start
 	planned, exists, isWrapped := s.asked.Method, true, false
 	s.wrapping, s.start.Continuation, isWrapped = s.start.Continuation.Unwrap()
 	switch pinned := s.asked.StreamFormat; {
 	case !isWrapped && s.start.Continuation.GetKind() == iterator.KindGatewayCursor:
-		if method, err = s.convertEarlierCursor(connector, filter); err != nil {
+		if method, err = s.convertEarlierCursor(ctx, connector, defineStream); err != nil {
 			return method, err
 		}
 	case isWrapped:
@@ -36,13 +39,16 @@ func (s *siteStream) openContinuation(connector source.Connector, filter query.F
 	if s.asked.Start.Continuation.Hint == "" && s.asked.Start.Continuation.GetKind() != iterator.KindGatewayCursor {
 		s.wrapping.IsGuarded = plan.NeedsGuard(connector, method) // Only a cursor depends on it.
 	}
-	if method.Class == iterator.ClassKeyset && method.Order != source.OrderSource && s.asked.StreamFormat&earlierKeysFlag != 0 {
-		s.wrapping.HasEarlierKeys = s.asked.KeyRules.HasCurrentTieOrder()
-	}
-	s.wrapping.Class = method.Class
+	s.wrapping.Class, s.wrapping.HasEarlierKeys = method.Class, s.hasEarlierKeys(method)
 	isAsPlanned := method.Class == planned.Class || method.HasKey && planned.HasKey
 	s.isWrapped = !isAsPlanned || s.wrapping.IsGuarded || s.wrapping.HasEarlierKeys
 	return method, nil
+}
+
+// hasEarlierKeys returns iterator.Wrapping.HasEarlierKeys for the stream with method.
+func (s *siteStream) hasEarlierKeys(method iterator.Method) bool {
+	isTimeKeyset := method.Class == iterator.ClassKeyset && method.Order != source.OrderSource
+	return s.asked.KeyRules.HasCurrentTieOrder() && (s.wrapping.HasEarlierKeys || isTimeKeyset && s.asked.StreamFormat&earlierKeysFlag != 0)
 }
 
 // selectMethod returns the planned method if the source has it, and otherwise its best.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -123,7 +124,7 @@ func applyOverlays(connector source.Connector, name string, overlays []site.Over
 }
 
 // define sets the definition and the start of s. The source gets the requests that the node would send it.
-func (s *siteStream) define(asked *site.Filter, filters *filterCache) error {
+func (s *siteStream) define(ctx context.Context, asked *site.Filter, filters *filterCache) error {
 	target := s.upstream
 	limits := plan.ContentLimits{MaxFileBytes: s.asked.MaxFileBytes, MaxTextBytes: s.asked.MaxTextBytes}
 	if failure := cmp.Or(limits.CheckFileLimit(target.capabilities.FileLimit), s.checkCapabilities()); failure != nil {
@@ -137,27 +138,30 @@ func (s *siteStream) define(asked *site.Filter, filters *filterCache) error {
 	if err != nil {
 		return err
 	}
-	method, err := s.openContinuation(connector, split.whole)
-	if err != nil {
-		return err
-	}
-	definition := plan.DefineUnfilteredStream(connector, method, s.wrapping.IsGuarded)
-	definition.SetFilters(split.pushed, split.residual, split.getMatcher)
-	definition.Rules, definition.OmitsContent, definition.PinnedSchema = s.asked.Rules, s.asked.OmitsContent, asked.PinnedSchema
-	definition.Capabilities.ReadsSequentially = definition.Capabilities.ReadsSequentially || s.asked.ReadsSequentially
-	if s.wrapping.HasEarlierKeys {
-		definition.KeyRules = source.KeyRulesFormat3
-	}
-	if definition.Capabilities.ReportsStreamFormat {
-		definition.FormatPin = &stream.FormatPin{}
-	}
-	s.definition = definition
-	s.adoptWindow()
 	var planned plan.Source
 	declared := target.policy.GetDeclaredLimits()
 	planned.SetLimits(declared.RequestsPerSecond, declared.MaxConcurrency)
-	definition.HasTightQuota, definition.MaxConcurrency = planned.HasTightQuota, planned.MaxConcurrency
 	s.maxReplyCount = min(planned.MaxReplies, merge.MaxReplies)
+	defineStream := func(method iterator.Method, isGuarded bool) *stream.Definition {
+		definition := plan.DefineUnfilteredStream(connector, method, isGuarded)
+		definition.SetFilters(split.pushed, split.residual, split.getMatcher)
+		definition.Rules, definition.OmitsContent, definition.PinnedSchema = s.asked.Rules, s.asked.OmitsContent, asked.PinnedSchema
+		definition.Capabilities.ReadsSequentially = definition.Capabilities.ReadsSequentially || s.asked.ReadsSequentially
+		definition.HasTightQuota, definition.MaxConcurrency = planned.HasTightQuota, planned.MaxConcurrency
+		if s.hasEarlierKeys(method) {
+			definition.KeyRules = source.KeyRulesFormat3
+		}
+		if definition.Capabilities.ReportsStreamFormat {
+			definition.FormatPin = &stream.FormatPin{}
+		}
+		return definition
+	}
+	method, err := s.openContinuation(ctx, connector, defineStream)
+	if err != nil {
+		return err
+	}
+	s.definition = defineStream(method, s.wrapping.IsGuarded)
+	s.adoptWindow()
 	return nil
 }
 

@@ -1,15 +1,52 @@
 package gateway
 
 import (
-	"github.com/fedsearch/fedsearch/api"
+	"context"
+
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
-	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/engine/token/legacy"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// convertEarlierCursor replaces s.start, which has iterator.KindGatewayCursor, by the start of the same rows in the stream of
-// filter. It sets IsGuarded and HasEarlierKeys of s.wrapping, and returns the method of that stream.
-func (s *siteStream) convertEarlierCursor(source.Connector, query.Filter) (iterator.Method, error) {
-	return iterator.Method{}, source.Errorf(api.SourceReconfigured,
-		"the cursor is malformed, or the source's type, cursor settings or pushdown changed since it was issued")
+// convertEarlierCursor replaces s.start, which has iterator.KindGatewayCursor, by the start of the same rows in a stream of
+// connector. It sets IsGuarded and HasEarlierKeys of s.wrapping, and returns the method of that stream.
+func (s *siteStream) convertEarlierCursor(
+	ctx context.Context, connector source.Connector, defineStream func(iterator.Method, bool) *stream.Definition,
+) (iterator.Method, error) {
+	converted, err := legacy.ConvertGatewayPosition(s.start.Continuation, &legacy.Upstream{
+		Connector: connector, Planned: s.asked.Method, StreamFormat: s.asked.StreamFormat, Define: defineStream,
+		Scan: func(definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool) error {
+			return s.scanBatches(ctx, definition, start, minRowCount, yield)
+		},
+	})
+	s.start.Continuation, s.startsAtEnd = converted.Continuation, converted.IsAtEnd
+	s.wrapping.IsGuarded, s.wrapping.HasEarlierKeys = converted.IsGuarded, converted.HasEarlierKeys
+	return converted.Method, err
+}
+
+// scanBatches implements legacy.Upstream.Scan. No continuation holds its progress, so the limits of a reply do not apply.
+func (s *siteStream) scanBatches(
+	ctx context.Context, definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, err := stream.NewReader(definition, &s.transport, iterator.Start{Continuation: start})
+	if err != nil {
+		return err
+	}
+	for demand := (iterator.Demand{MinRowCount: minRowCount}); ; {
+		batch, err := reader.Next(ctx, demand)
+		if err != nil {
+			return err
+		}
+		needsMore := yield(batch)
+		s.Release(batch.ByteCount)
+		if !needsMore || batch.IsLast {
+			return nil
+		}
+		for reader.CountMissingRows(demand) == 0 {
+			demand.MinRowCount *= 4
+		}
+	}
 }

@@ -36,6 +36,8 @@ type siteStream struct {
 	start      iterator.Start
 	wrapping   iterator.Wrapping
 	isWrapped  bool
+	// startsAtEnd is true if the cursor of an earlier release follows the last row.
+	startsAtEnd bool
 	// format is that of the request, or else of the first batch.
 	format          source.StreamFormat
 	isFormatChecked bool
@@ -80,7 +82,7 @@ func (s *siteStream) sendBatches(ctx context.Context) (err error) {
 		return source.Errorf(api.SourceReconfigured, "no source is named %.64q; check the path of url", s.asked.SourceName)
 	}
 	request := s.reply.request
-	if err := s.define(&request.Filters[s.asked.FilterIndex], &s.reply.filters); err != nil {
+	if err := s.define(ctx, &request.Filters[s.asked.FilterIndex], &s.reply.filters); err != nil {
 		return err
 	}
 	if s.definition.FormatPin == nil || s.format != 0 && s.format&innerFormatFlag == 0 { // No reply can change the result.
@@ -88,7 +90,7 @@ func (s *siteStream) sendBatches(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if isEmpty(s.definition) {
+	if isEmpty(s.definition) || s.startsAtEnd {
 		return s.sendBatch(&iterator.Batch{IsLast: true, Resumer: iterator.Checkpoints{}})
 	}
 	if err := s.openReader(); err != nil {

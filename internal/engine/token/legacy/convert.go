@@ -1,0 +1,138 @@
+package legacy
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// ConvertPositions completes w, whose sources have their names. findConnector returns nil for a retired source.
+func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector) {
+	for index := range w.Plan.Sources {
+		planned, state, stored := &w.Plan.Sources[index], &w.State.Sources[index], &w.positions[index]
+		var capabilities *source.Capabilities
+		if connector := findConnector(planned.Name); connector != nil {
+			capabilities = new(connector.Capabilities())
+		}
+		hasOpaqueCursors := capabilities != nil && capabilities.OpaqueRowCursors
+		if w.Plan.IsFormat1 && planned.Method.HasStableCursors() && !hasOpaqueCursors { // That format has no class.
+			planned.Method.Class = iterator.ClassKeyset
+		}
+		isGateway := w.isGateway(index, capabilities)
+		if isGateway && w.Plan.SlotBudget == 0 { // The window has counted matches and progress markers, and now counts all rows.
+			planned.Window = min(cmp.Or(w.gatewaySettings[index].markerPageSize, maxWindow), maxWindow)
+		}
+		if !state.HasRemainingRows() {
+			continue
+		}
+		// A walk that has turned around has left out the rows without a time that end both orders.
+		isUndeclared := capabilities != nil && capabilities.NullKeys == source.NullKeysUndeclared
+		stored.marksInferredRows = stored.marksInferredRows || w.State.IsBackward && isUndeclared
+		if state.Spacing = stored.spacing; isGateway {
+			state.Continuation = stored.convertForGateway(&planned.Method, w.gatewaySettings[index].markerPageSize)
+		} else {
+			state.Continuation = stored.convert(&planned.Method)
+		}
+	}
+}
+
+// gatewayCursorFormat is the source.Capabilities.CursorFormat of every gateway. maxWindow bounded the rows of a turn, and
+// maxMarkerWindow those of a turn of a gateway.
+const gatewayCursorFormat, maxWindow, maxMarkerWindow = "gateway", 1000, 16
+
+// isGateway reports whether the walk has read the source at index through a gateway. capabilities may be nil.
+func (w *Walk) isGateway(index int, capabilities *source.Capabilities) bool {
+	planned := &w.Plan.Sources[index]
+	difference := planned.FormatHash ^ uint32(xxh3.HashString(gatewayCursorFormat))
+	switch {
+	case !planned.Method.HasStableCursors() || !planned.IsFiltered || planned.Window > maxMarkerWindow:
+		return false
+	case w.gatewaySettings[index].isDescribed || capabilities != nil && capabilities.CursorFormat == gatewayCursorFormat:
+		return true
+	case w.Plan.IsFormat1: // Its hash has 8 bits.
+		return capabilities == nil && uint8(difference) == 0
+	}
+	return difference<<8 == 0
+}
+
+// convert returns the continuation of p in a stream that is read by method.
+func (p *position) convert(method *iterator.Method) iterator.Continuation {
+	switch {
+	case method.HasKey:
+		return p.convertKeyed()
+	case method.Class == iterator.ClassKeyset:
+		return p.convertKeyset()
+	}
+	return p.convertKeyless()
+}
+
+// getDirectCursor returns the cursor that directly follows the anchor in the stream without a range, or "".
+func (p *position) getDirectCursor() string {
+	if p.hint == nil || *p.hint != (hint{cursor: p.hint.cursor}) {
+		return ""
+	}
+	return p.hint.cursor.Value
+}
+
+func (p *position) hasMarks() bool { return p.repeats.rowCount > 0 || p.repeats.anchorDigest != 0 }
+
+func (p *position) convertKeyset() iterator.Continuation {
+	cursor := p.getDirectCursor()
+	if p.tieCount == 0 && cursor == "" && !p.hasMarks() {
+		return iterator.Continuation{}
+	}
+	return iterator.NewKeysetContinuation(p.tieCount, p.anchor.bits, cursor, p.repeats.rowCount > 0)
+}
+
+// addHint returns converted with the cursor of p.
+func (p *position) addHint(converted iterator.Continuation) iterator.Continuation {
+	// The filter that selects the rows without a key has changed, and a cursor depends on its filter.
+	if p.hint == nil || p.hint.origin == iterator.LastKey || !p.hint.cursor.Valid && p.hint.skipCount == 0 {
+		return converted
+	}
+	return converted.WithCursor(iterator.CursorState{
+		StartKey: p.hint.origin, EndKey: p.hint.bound, Cursor: p.hint.cursor, Skip: p.hint.skipCount,
+	})
+}
+
+// resolveAmbiguousTail moves a position among the rows of a source without any time. They counted as the oldest, and yet
+// came last. Now they lead the stream, and the bound of the source still delays them.
+func (p *position) resolveAmbiguousTail() {
+	if p.tail == tailAmbiguous && p.key == iterator.LastKey && p.tieCount == p.rowCount {
+		p.key = iterator.FirstKey
+	}
+}
+
+func (p *position) convertKeyed() iterator.Continuation {
+	p.resolveAmbiguousTail()
+	state := iterator.KeyedState{
+		Key: p.key, TieCount: p.tieCount, TieDigest: p.tieDigest,
+		AnchorHash: p.anchor.bits, AnchorWidth: p.anchor.getIDWidth(), LastID: p.lastID,
+		BreaksOrderByValue:  p.brokenTrends&(idsRise|idsFall) == idsRise|idsFall,
+		BreaksBytewiseOrder: p.brokenTrends&(idBytesRise|idBytesFall) == idBytesRise|idBytesFall,
+		MarksTies:           p.repeats.rowCount > 0, MarksEndAtAnchor: p.repeats.endsAtAnchor,
+		EarlierAnchorDigest: p.repeats.anchorDigest, RestartCount: p.repeats.restartCount,
+		MarksNullRows: p.marksInferredRows, IsRangeLoose: p.isRangeLoose,
+	}
+	if state == (iterator.KeyedState{Key: p.key}) {
+		return p.addHint(iterator.Continuation{Key: p.key})
+	}
+	return p.addHint(state.NewContinuation())
+}
+
+// convertKeyless turns marks that end after some rows into marks of all rows.
+func (p *position) convertKeyless() iterator.Continuation {
+	state := iterator.KeylessState{
+		RowCount: p.tieCount, AnchorHash: p.anchor.bits, AnchorWidth: p.anchor.getIDWidth(), LastID: p.lastID,
+		Successor: uint16(p.successor), Predecessor: uint16(p.predecessor), FirstRow: uint16(p.firstRow),
+		KeptTrends: allTrends &^ p.brokenTrends, MaxRank: p.maxRank, History: string(p.history),
+		MarksRows: p.repeats.rowCount > 0,
+	}
+	if digest := p.repeats.anchorDigest; digest != 0 {
+		state.FormerAnchorHash, state.FormerAnchorWidth = uint64(digest), digestWidth
+	}
+	return p.addHint(state.NewContinuation())
+}

@@ -1,0 +1,125 @@
+package legacy
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// streamClassMask selects the class of the gateway's method in a source.StreamFormat.
+const streamClassMask = 3
+
+// markerCounter counts the rows of a gateway's stream under one assumption about its progress markers.
+type markerCounter struct {
+	// A row that does not match is a marker if the high half of its hash is a multiple of interval. With hashesIDs the id of
+	// a marker is derived from that hash.
+	interval  uint64
+	hashesIDs bool
+
+	count  int64
+	digest uint32
+}
+
+// addRow reports whether the row with hash is the last one that stored has consumed.
+func (c *markerCounter) addRow(stored *gatewayPosition, hash uint64, isMatch bool) (isAnchor bool) {
+	if !isMatch && hash>>32%c.interval != 0 {
+		return false
+	}
+	if !isMatch && c.hashesIDs {
+		hash = xxh3.HashString("~" + strconv.FormatUint(hash, 36))
+	}
+	c.count, c.digest = c.count+1, (c.digest+uint32(hash))&digestMask
+	return c.count == stored.tieCount && stored.anchor.matchesID(hash) && (stored.tieDigest == 0 || stored.tieDigest == c.digest)
+}
+
+// listMarkerCounters returns one counter for each interval that some method or release has derived from the page size.
+func (u *Upstream) listMarkerCounters(markerPageSize int) (counters []markerCounter) {
+	const markersPerPage, minInterval, maxSeekOverhead = 2, 16, 8
+	capabilities := u.Connector.Capabilities()
+	guarded := u.Define(iterator.Method{Order: source.OrderSource}, capabilities.RequestsRunAhead).Capabilities
+	for _, size := range []int{cmp.Or(markerPageSize, capabilities.MaxPageSize), capabilities.MaxPageSize, guarded.MaxPageSize} {
+		for _, window := range []int{size, min(size, maxWindow), min(size-1, maxWindow), min(size-min(1+size/16, maxSeekOverhead), maxWindow)} {
+			counter := markerCounter{interval: uint64(max(window/markersPerPage, minInterval))}
+			if !slices.Contains(counters, counter) {
+				counters = append(counters, counter, markerCounter{interval: counter.interval, hashesIDs: true})
+			}
+		}
+	}
+	return counters
+}
+
+// listSearchMethods returns a method for each order in which the gateway may have read the source, the likelier first.
+func (u *Upstream) listSearchMethods(stored *gatewayPosition) []iterator.Method {
+	if stored.hasKey {
+		return []iterator.Method{u.selectKeyedMethod()}
+	}
+	methods := plan.ListStoredMethods(u.Connector, u.Planned.Order)
+	pinnedIndex := slices.IndexFunc(methods, func(method iterator.Method) bool {
+		return method.Class == iterator.Class(u.StreamFormat&streamClassMask)
+	})
+	best, planned := methods[0], u.selectMethod(u.Planned)
+	switch {
+	case u.StreamFormat != 0 && pinnedIndex >= 0:
+		return methods[pinnedIndex:][:1]
+	case best.Order == planned.Order:
+		return []iterator.Method{planned}
+	case u.Planned.Class == iterator.ClassKeyset && !u.Define(best, false).KeepsSourceOrder: // The entry had announced a key.
+		return []iterator.Method{best, planned}
+	}
+	return []iterator.Method{planned, best}
+}
+
+// search reads the source up to the point after the consumed rows. It reports false if they have changed.
+func (u *Upstream) search(stored *gatewayPosition) (_ GatewayStart, isFound bool, _ error) {
+	if stored.tieCount == 0 {
+		return GatewayStart{}, false, nil
+	}
+	for _, method := range u.listSearchMethods(stored) {
+		start := u.newStart(method, iterator.Continuation{Key: stored.key})
+		if isFound, err := u.passConsumedRows(&start, stored); isFound || err != nil {
+			return start, isFound, err
+		}
+	}
+	return GatewayStart{}, false, nil
+}
+
+// passConsumedRows moves start past the rows that stored has consumed, and reports whether they are unchanged.
+func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition) (isFound bool, err error) {
+	counters := u.listMarkerCounters(stored.markerPageSize)
+	lacksRows := func(counter markerCounter) bool { return counter.count < stored.tieCount }
+	err = u.Scan(u.Define(start.Method, start.IsGuarded), start.Continuation, stored.tieCount, func(batch *iterator.Batch) bool {
+		var end int
+		end, isFound = findAnchor(batch, stored, counters)
+		if checkpoint, exists := batch.Resumer.GetContinuation(end); exists {
+			start.Continuation = checkpoint.Continuation
+		}
+		return !isFound && end == batch.RowCount && slices.ContainsFunc(counters, lacksRows)
+	})
+	return isFound, err
+}
+
+// findAnchor adds the ties of stored in batch to counters. It returns the index after the anchor, or else after those ties.
+func findAnchor(batch *iterator.Batch, stored *gatewayPosition, counters []markerCounter) (end int, isFound bool) {
+	matches := batch.Matches
+	for index, row := range batch.Rows {
+		if stored.hasKey && row.Key.Compare(stored.key) > 0 {
+			return index, false
+		}
+		isMatch := len(matches) > 0 && matches[0].Index == index
+		if isMatch {
+			matches = matches[1:]
+		}
+		for counterIndex := range counters {
+			if counters[counterIndex].addRow(stored, row.Hash, isMatch) {
+				return index + 1, true
+			}
+		}
+	}
+	return len(batch.Rows), false
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -25,6 +26,11 @@ func formatSummary(manifest *export.Manifest, outputPath string) string {
 		summary += fmt.Sprintf("%s holds %s (%s). Rows whose source has no other original: %s.\n", filepath.Join(directory, originals.Directory),
 			formatCount(originals.FileCount, "original"), humanize.Bytes(uint64(originals.ByteCount)), humanize.Comma(originals.RowOnlyCount))
 	}
+	if production := manifest.Production; production != nil && production.DocumentCount > 0 {
+		summary += fmt.Sprintf("%s holds %s, attachments included, up to %s. Documents with EXCEPTIONS: %s.\n",
+			filepath.Join(directory, production.Directory), formatCount(production.DocumentCount, "document"), production.LastControlNumber,
+			humanize.Comma(production.ExceptionCount))
+	}
 	if copies := manifest.Copies; copies != nil {
 		summary += fmt.Sprintf("%s lists %s that are copies of %s.\n", filepath.Join(directory, copies.Name),
 			formatCount(copies.RowCount, "row"), formatCount(copies.MessageCount, "message"))
@@ -34,6 +40,11 @@ func formatSummary(manifest *export.Manifest, outputPath string) string {
 
 // formatWarnings returns a line for each fact that a reader of the output alone would miss.
 func formatWarnings(manifest *export.Manifest) (warnings string) {
+	var missingRows strings.Builder
+	for _, row := range manifest.MissingRows {
+		missingRows.WriteString(terminal.Sanitize(fmt.Sprintf("Not exported: source %s, id %q: %s", row.Source, row.ID, row.Reason)) + "\n")
+	}
+	warnings = missingRows.String()
 	for _, reason := range manifest.ListIncompleteReasons() {
 		warnings += "Warning: the export is incomplete: " + terminal.Sanitize(reason) + ".\n"
 	}
@@ -48,7 +59,7 @@ func formatWarnings(manifest *export.Manifest) (warnings string) {
 		warnings += fmt.Sprintf("Warning: rows that may not match, as their unsearchable_parts say: %s.\n",
 			humanize.Comma(manifest.PossibleMatchRowCount))
 	}
-	if manifest.TruncatedRowCount > 0 {
+	if manifest.TruncatedRowCount > 0 && manifest.Production == nil {
 		warnings += fmt.Sprintf("Warning: rows whose text was cut: %s. They were searched whole, and --originals saves them whole.\n",
 			humanize.Comma(manifest.TruncatedRowCount))
 	}

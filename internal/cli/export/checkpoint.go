@@ -28,6 +28,8 @@ type Search struct {
 	// SelectedSources is sorted. It is empty for all the sources that the caller may read.
 	SelectedSources []string `json:"selected_sources,omitempty"`
 	Format          string   `json:"format"`
+	// Review replaces Query in the export of a Selection.
+	Review Review `json:"review,omitzero"`
 }
 
 // Content identifies the bytes of an output file, or of a prefix of it.
@@ -70,6 +72,8 @@ type checkpoint struct {
 	UnmarkedRepeatCounts map[string]int64 `json:"unmarked_repeat_counts,omitempty"`
 	// ReconfiguredSources names the sources whose position was voided by a change of their settings.
 	ReconfiguredSources []string `json:"reconfigured_sources,omitempty"`
+	// MissingRows is that of the manifest.
+	MissingRows []MissingRow `json:"missing_rows,omitempty"`
 	// Pass is set during a catch-up.
 	Pass *passCheckpoint `json:"catch_up,omitempty"`
 }
@@ -202,11 +206,15 @@ func (e *exporter) resumeFrom(saved *checkpoint, search Search) error {
 }
 
 func (s Search) isEqual(other Search) bool {
-	return s.Query == other.Query && s.Order == other.Order && s.Format == other.Format && slices.Equal(s.SelectedSources, other.SelectedSources)
+	return s.Query == other.Query && s.Order == other.Order && s.Format == other.Format && s.Review == other.Review &&
+		slices.Equal(s.SelectedSources, other.SelectedSources)
 }
 
 // verifyOutput checks that the output belongs to the requested search and starts with content. It fills the digest.
 func (e *exporter) verifyOutput(saved, requested Search, content Content) error {
+	if saved.Review != (Review{}) && saved.Review != requested.Review {
+		return e.refuseOutput(fmt.Sprintf("holds the export of other rows (%d with the tag %q)", saved.Review.RowCount, saved.Review.Tag))
+	}
 	if !saved.isEqual(requested) {
 		return e.refuseOutput(fmt.Sprintf("holds the export of another search (query %q, order %s, sources %q)", saved.Query, saved.Order, saved.SelectedSources))
 	}

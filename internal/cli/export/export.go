@@ -33,16 +33,21 @@ const checkpointInterval = 500 * time.Millisecond
 const (
 	formatJSONL = "jsonl"
 	formatCSV   = "csv"
+	formatDAT   = "dat"
 )
 
 var errWriteFailed = errors.New("write the rows")
 
 // Options describes an export.
 type Options struct {
-	// OutputPath ends in .jsonl or .csv.
+	// OutputPath ends in .jsonl, .csv or .dat.
 	OutputPath string
-	// Request has a Query. Its RestartSources applies when the export resumes.
+	// Request has a Query, unless Selection is set. Its RestartSources applies when the export resumes.
 	Request api.SearchRequest
+	// Selection, if not nil, lists the rows to export. Of Request, only AllowIncomplete may then be set.
+	Selection *Selection
+	// Numbering applies to a load file.
+	Numbering Numbering
 	// SaveOriginals downloads the original of each row, and ListCopies lists the rows that are one message. Both
 	// also apply to a finished export.
 	SaveOriginals, ListCopies bool
@@ -58,6 +63,8 @@ type Options struct {
 	OnRepeat func(row api.RecordReference)
 	// OnOriginalsProgress, if set, receives the number of rows whose originals have been dealt with, and of all rows.
 	OnOriginalsProgress func(doneCount, rowCount int64)
+	// OnProductionProgress, if set, receives the number of rows that the load file has, and of all rows.
+	OnProductionProgress func(doneCount, rowCount int64)
 }
 
 // GetManifestPath returns the path of the manifest of the export at outputPath.
@@ -92,11 +99,32 @@ type exporter struct {
 
 // Run starts or resumes an export and returns its manifest. If the export is already finished, Run verifies its
 // files and adds only what they lack. It refuses to overwrite a file that is not part of the same export.
-func Run(ctx context.Context, server *client.Client, options Options) (manifest *Manifest, err error) {
-	format := strings.ToLower(strings.TrimPrefix(filepath.Ext(options.OutputPath), "."))
-	if format != formatJSONL && format != formatCSV {
-		return nil, fmt.Errorf("output file %q must end in .jsonl or .csv", options.OutputPath)
+func Run(ctx context.Context, server *client.Client, options Options) (*Manifest, error) {
+	switch format := getFormat(options.OutputPath); format {
+	case formatJSONL, formatCSV:
+		return runExport(ctx, server, options, format)
+	case formatDAT:
+		return runProduction(ctx, server, options)
+	default:
+		return nil, fmt.Errorf("output file %q must end in .jsonl, .csv or .dat", options.OutputPath)
 	}
+}
+
+func getFormat(outputPath string) string {
+	return strings.ToLower(strings.TrimPrefix(filepath.Ext(outputPath), "."))
+}
+
+// IsProduction reports whether outputPath names a load file.
+func IsProduction(outputPath string) bool { return getFormat(outputPath) == formatDAT }
+
+func (o *Options) describeSearch(format string) Search {
+	return Search{
+		Query: o.Request.Query, Order: cmp.Or(o.Request.Order, api.OrderInterleave), SelectedSources: uniteNames(o.Request.Sources, nil),
+		Format: format, Review: o.Selection.describe(),
+	}
+}
+
+func runExport(ctx context.Context, server *client.Client, options Options, format string) (manifest *Manifest, err error) {
 	output, isCreated, err := openOutput(options.OutputPath, options.CatchUp)
 	if err != nil {
 		return nil, err
@@ -104,12 +132,7 @@ func Run(ctx context.Context, server *client.Client, options Options) (manifest 
 	defer func() { err = errors.Join(err, output.Close()) }()
 
 	e := &exporter{Options: options, server: server.WithLedger(nil), output: output, sink: output, digest: sha256.New()}
-	manifest, err = e.restoreState(Search{
-		Query:           options.Request.Query,
-		Order:           cmp.Or(options.Request.Order, api.OrderInterleave),
-		SelectedSources: uniteNames(options.Request.Sources, nil),
-		Format:          format,
-	}, isCreated)
+	manifest, err = e.restoreState(options.describeSearch(format), isCreated)
 	if err == nil {
 		err = removeTemporaryFiles(filepath.Dir(options.OutputPath), e.isOwnFileName)
 	}
@@ -216,6 +239,9 @@ func (e *exporter) keepExhaustedSources(ctx context.Context) {
 
 // copyRemainingRows also restarts a source in RestartSources whose position was lost again between two runs.
 func (e *exporter) copyRemainingRows(ctx context.Context) error {
+	if e.Selection != nil {
+		return e.copySelectedRows(ctx)
+	}
 	byteCount, restartedNames := e.state.ByteCount, e.buildRequest().RestartSources
 	for {
 		err := e.copyRows(ctx)

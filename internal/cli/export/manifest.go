@@ -64,6 +64,10 @@ type Manifest struct {
 	Notices []api.SourceFailure `json:"notices,omitempty"`
 	// CatchUps has an entry for each finished pass.
 	CatchUps []CatchUp `json:"catch_ups,omitempty"`
+	// MissingRows lists the rows of a Selection that were not exported.
+	MissingRows []MissingRow `json:"missing_rows,omitempty"`
+	// Production is set for a load file.
+	Production *Production `json:"production,omitempty"`
 }
 
 // File identifies a file by its path from the directory of the manifest, with slashes.
@@ -146,6 +150,16 @@ func (m *Manifest) ListIncompleteReasons() []string {
 		if searched := &m.SourcesSearched[index]; searched.hasChangedScope() {
 			reasons = append(reasons, fmt.Sprintf("the scope of source %s changed during the export", searched.Source))
 		}
+	}
+	return m.appendRowReasons(reasons)
+}
+
+func (m *Manifest) appendRowReasons(reasons []string) []string {
+	if len(m.MissingRows) > 0 {
+		reasons = append(reasons, fmt.Sprintf("tagged rows that were not exported: %d", len(m.MissingRows)))
+	}
+	if m.Production != nil && m.Production.MissingNativeCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("documents without a native: %d", m.Production.MissingNativeCount))
 	}
 	if pass := m.GetLastCatchUp(); pass != nil && len(pass.UncheckedSources) > 0 {
 		reasons = append(reasons, "sources that the last catch-up did not read whole: "+strings.Join(pass.UncheckedSources, ", "))
@@ -261,9 +275,9 @@ func (e *exporter) buildManifest(ctx context.Context) (_ *Manifest, err error) {
 		Version: manifestVersion, File: filepath.Base(e.OutputPath), Search: e.state.Search, Content: e.state.Content,
 		StartedAt: e.state.StartedAt, RowCount: e.state.countRows(), RowCounts: maps.Clone(e.state.RowCounts),
 		Operators: e.state.Operators, SourcesSearched: []SearchedSource{}, SourcesLeftOut: []OmittedSource{},
-		EscapesInnerFormulas: e.state.EscapesInnerFormulas, Notices: summary.Notices,
+		EscapesInnerFormulas: e.state.EscapesInnerFormulas, Notices: summary.Notices, MissingRows: e.state.MissingRows,
 	}
-	if e.state.Summary != nil {
+	if e.state.Summary != nil && e.Selection == nil {
 		manifest.RowsScanned = &summary.RowsScanned
 	}
 	unverifiedNames := slices.Concat(summary.UnverifiedSources, e.state.UnverifiedSources)

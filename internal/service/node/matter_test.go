@@ -7,8 +7,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -130,7 +133,7 @@ func TestTermReportResumesWithThePeopleOfItsStart(t *testing.T) {
 	require.Positive(t, checkpoint.CountsBySource["mail"])
 	mail.failureOffset.Store(0)
 	node.writeFile("people.yaml", "- {name: dana, identifiers: [nobody]}")
-	node.stop(9)
+	node.stop(syscall.SIGKILL)
 	node.restart()
 	for _, terms := range [][]string{nil, request.Terms} {
 		assert.Equal(t, expected.TermCounts, node.mustCount(api.SearchRequest{PageToken: checkpoint.PageToken, Terms: terms}).TermCounts)
@@ -182,4 +185,47 @@ func TestSampleDiffersBetweenSourcesWithEqualIDs(t *testing.T) {
 	t.Parallel()
 	node := startMatterNode(t, startMatterSource(t), startMatterSource(t))
 	assert.Equal(t, map[string]int64{"chat": 305, "mail": 303}, node.mustCount(api.SearchRequest{Query: "sample:10%/7"}).CountsBySource)
+}
+
+func TestReviewExportHasExactlyTheTaggedRowsAndResumes(t *testing.T) {
+	t.Parallel()
+	mail := startMatterSource(t)
+	node := startMatterNode(t, startMatterSource(t), mail)
+	var review strings.Builder
+	var expected []string
+	addRow := func(sourceName, id string) {
+		fmt.Fprintf(&review, `{"source":%q,"id":"%s","tags":["hot"]}`+"\n", sourceName, id)
+	}
+	for index := range matterRowCount - 1 { // So many ids of chat take one scan.
+		addRow("chat", strconv.Itoa(index))
+		expected = append(expected, "chat"+strconv.Itoa(index))
+	}
+	for _, id := range []string{"5", "2999", "3000"} {
+		addRow("mail", id)
+	}
+	addRow("retired", "1")
+	node.writeFile("review.jsonl", review.String())
+	path := filepath.Join(node.directory, "hot.jsonl")
+	arguments := []string{"export", "--review", filepath.Join(node.directory, "review.jsonl"), "--tag", "hot", "--output", path, "--retries", "0"}
+
+	mail.failureOffset.Store(matterRowCount / 2)
+	require.Contains(t, node.runClientCommand(arguments...), "Run the same command to resume")
+	mail.failureOffset.Store(0)
+	node.stop(syscall.SIGKILL)
+	node.restart()
+	output := node.runClientCommand(arguments...)
+	assert.Contains(t, output, `Not exported: source mail, id "3000": the source no longer has the row`)
+	assert.Contains(t, output, `Not exported: source retired, id "1"`)
+	var actual []string
+	for line := range strings.Lines(node.readFile("hot.jsonl")) {
+		var row api.Row
+		require.NoError(t, json.Unmarshal([]byte(line), &row))
+		actual = append(actual, row.Source+row.ID)
+	}
+	assert.Equal(t, slices.Sorted(slices.Values(append(expected, "mail5", "mail2999"))), slices.Sorted(slices.Values(actual)))
+	assert.Regexp(t, `(?s)"complete": false.*"missing_rows": \[\s*{\s*"source": "mail",\s*"id": "3000"`, node.readFile("hot.jsonl.manifest.json"))
+
+	addRow("mail", "6")
+	node.writeFile("review.jsonl", review.String())
+	assert.Contains(t, node.runClientCommand(arguments...), "holds the export of other rows")
 }

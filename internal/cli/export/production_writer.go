@@ -1,0 +1,268 @@
+package export
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5" //nolint:gosec // Review platforms identify duplicates by MD5.
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// familyBatchCount is the number of rows whose lines are written together.
+	familyBatchCount = 500
+	// productionCheckpointInterval bounds the rate of syncFileSystem.
+	productionCheckpointInterval = 5 * time.Second
+	// maxFamilyWorkerCount bounds the natives that are in memory at once.
+	maxFamilyWorkerCount = 8
+)
+
+// family is one row of the export and the documents that it becomes.
+type family struct {
+	item Item
+	// rowText is the line of the row in the export.
+	rowText []byte
+	// The remaining members are the result of writeFamily.
+	lines                         []byte
+	documentCount, exceptionCount int64
+}
+
+// writeDocuments appends the rows of the export that the load file lacks.
+func (p *producer) writeDocuments(ctx context.Context, manifest *Manifest) (err error) {
+	if err := p.saveProgress(); err != nil {
+		return err
+	}
+	if p.progress.ByteCount == 0 {
+		if err := p.appendLines(appendLoadFileLine(nil, loadFileColumns)); err != nil {
+			return err
+		}
+	}
+	rows, err := os.Open(p.getRowsPath())
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	itemsFile, err := os.Open(p.getRowsPath() + itemsSuffix)
+	if err != nil {
+		return err
+	}
+	defer itemsFile.Close()
+	p.lastSaveTime = time.Now()
+	for items := json.NewDecoder(itemsFile); items.More() && err == nil; {
+		var families []*family
+		if families, err = p.readFamilies(items, rows); err == nil {
+			err = p.writeFamilies(ctx, families)
+		}
+		if p.OnProductionProgress != nil {
+			p.OnProductionProgress(p.progress.Production.RowCount, manifest.RowCount)
+		}
+	}
+	if errors.Is(err, errWriteFailed) {
+		return err
+	}
+	return errors.Join(err, p.syncProgress())
+}
+
+func (p *producer) readFamilies(items *json.Decoder, rows io.ReaderAt) (families []*family, _ error) {
+	for items.More() && len(families) < familyBatchCount {
+		next := new(family)
+		if err := items.Decode(&next.item); err != nil {
+			return nil, fmt.Errorf("read the item list: %w", err)
+		}
+		if next.item.RowNumber <= p.progress.Production.RowCount {
+			continue
+		}
+		next.rowText = make([]byte, next.item.ByteCount)
+		if _, err := rows.ReadAt(next.rowText, next.item.ByteOffset); err != nil {
+			return nil, fmt.Errorf("read row %d: %w", next.item.RowNumber, err)
+		}
+		families = append(families, next)
+	}
+	return families, nil
+}
+
+// writeFamilies handles the families concurrently. Each waits only for the number of documents before it.
+func (p *producer) writeFamilies(ctx context.Context, families []*family) error {
+	production := &p.progress.Production
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxFamilyWorkerCount))
+	start := make(chan int64, 1)
+	start <- production.DocumentCount
+	for _, current := range families {
+		ownStart, nextStart := start, make(chan int64, 1)
+		start = nextStart
+		workers.Go(func() error {
+			documents, err := p.listDocuments(current)
+			if err != nil {
+				return fmt.Errorf("row %d: %w", current.item.RowNumber, err)
+			}
+			select {
+			case firstIndex := <-ownStart:
+				nextStart <- firstIndex + int64(len(documents))
+				return cmp.Or(ctx.Err(), p.writeFamily(ctx, current, documents, firstIndex))
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	for _, current := range families {
+		if err := p.appendLines(current.lines); err != nil {
+			return err
+		}
+		production.RowCount++
+		production.DocumentCount += current.documentCount
+		production.ExceptionCount += current.exceptionCount
+		production.LastControlNumber = production.formatNumber(production.DocumentCount - 1)
+		if current.item.OriginalError != "" {
+			production.MissingNativeCount++
+		}
+	}
+	if time.Since(p.lastSaveTime) < productionCheckpointInterval {
+		return nil
+	}
+	return p.syncProgress()
+}
+
+func (p *producer) appendLines(lines []byte) error {
+	if _, err := p.output.WriteAt(lines, p.progress.ByteCount); err != nil {
+		return fmt.Errorf("%w: %w", errWriteFailed, err)
+	}
+	p.digest.Write(lines)
+	p.progress.ByteCount += int64(len(lines))
+	return nil
+}
+
+func (p *producer) syncProgress() error {
+	if err := syncFileSystem(p.output); err != nil {
+		return fmt.Errorf("%w: %w", errWriteFailed, err)
+	}
+	p.lastSaveTime = time.Now()
+	return p.saveProgress()
+}
+
+func (p *producer) writeFamily(ctx context.Context, current *family, documents []*document, firstIndex int64) error {
+	numbering := p.Numbering
+	for offset, each := range documents {
+		index := firstIndex + int64(offset)
+		values := map[string]string{
+			"BEGDOC": numbering.formatNumber(index), "ENDDOC": numbering.formatNumber(index), "FILENAME": each.name,
+			"BEGATTACH": numbering.formatNumber(firstIndex), "ENDATTACH": numbering.formatNumber(firstIndex + int64(len(documents)) - 1),
+			"CUSTODIAN": documents[0].valueByColumn["CUSTODIAN"], "SOURCE": current.item.Source, "SOURCEID": current.item.ID,
+		}
+		if offset > 0 {
+			values["PARENTDOC"] = numbering.formatNumber(firstIndex + int64(each.parentOffset))
+		}
+		maps.Copy(values, each.valueByColumn)
+		if err := p.writeDocumentFiles(ctx, each, index, values); err != nil {
+			return fmt.Errorf("document %s: %w", values["BEGDOC"], err)
+		}
+		if values["EXCEPTIONS"] = strings.Join(each.exceptions, "; "); len(each.exceptions) > 0 {
+			current.exceptionCount++
+		}
+		current.lines = appendDocumentLine(current.lines, values)
+	}
+	current.documentCount = int64(len(documents))
+	return nil
+}
+
+// writeDocumentFiles writes the native and the text, and adds their columns to values. Only the control number names a file.
+func (p *producer) writeDocumentFiles(ctx context.Context, each *document, index int64, values map[string]string) error {
+	getPath := func(kind, extension string) string {
+		return path.Join(p.progress.Production.Directory, kind, fmt.Sprintf("%04d", index/rowsPerDirectory+1), values["BEGDOC"]+extension)
+	}
+	text, err := each.extractText(ctx)
+	if err != nil {
+		return err
+	}
+	textPath, textHash := getPath("TEXT", ".txt"), sha256.Sum256([]byte(text))
+	values["TEXTPATH"], values["TEXTSHA256"] = strings.ReplaceAll(textPath, "/", `\`), hex.EncodeToString(textHash[:])
+	if err := p.createFile(textPath, strings.NewReader(text)); err != nil || each.lacksNative {
+		return err
+	}
+	nativePath := getPath("NATIVES", each.getExtension())
+	values["NATIVEPATH"] = strings.ReplaceAll(nativePath, "/", `\`)
+	return p.writeNative(each, nativePath, values)
+}
+
+// writeNative links an original, and copies it only where the file system has no hard links.
+func (p *producer) writeNative(each *document, nativePath string, values map[string]string) error {
+	var content io.Reader = bytes.NewReader(each.content)
+	if each.content == nil && each.originalPath != "" {
+		original, err := p.root.Open(each.originalPath)
+		if err != nil {
+			return err
+		}
+		defer original.Close()
+		content = original
+	}
+	strongHash, weakHash := sha256.New(), md5.New() //nolint:gosec // See the import.
+	hashes := &countingWriter{Writer: io.MultiWriter(strongHash, weakHash)}
+	var err error
+	if each.originalPath != "" && p.createEntry(nativePath, func() error { return p.root.Link(each.originalPath, nativePath) }) == nil {
+		_, err = io.Copy(hashes, content)
+	} else {
+		err = p.createFile(nativePath, io.TeeReader(content, hashes))
+	}
+	values["FILESIZE"], values["MD5"] = strconv.FormatInt(hashes.byteCount, 10), hex.EncodeToString(weakHash.Sum(nil))
+	values["SHA256"] = hex.EncodeToString(strongHash.Sum(nil))
+	return err
+}
+
+type countingWriter struct {
+	io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.byteCount += int64(len(data))
+	return w.Writer.Write(data)
+}
+
+// createEntry calls create, and again after it has made the directory, or removed what an interrupted run has left. That may be
+// a link to an original, so it must not be overwritten.
+func (p *producer) createEntry(name string, create func() error) error {
+	err := create()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = p.root.MkdirAll(path.Dir(name), directoryMode)
+	case errors.Is(err, fs.ErrExist):
+		err = p.root.Remove(name)
+	default:
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	return create()
+}
+
+func (p *producer) createFile(name string, content io.Reader) error {
+	return p.createEntry(name, func() error {
+		file, err := p.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+		if err != nil {
+			return err
+		}
+		if _, err = io.Copy(file, content); err == nil && syncsEachFile {
+			err = file.Sync()
+		}
+		return errors.Join(err, file.Close())
+	})
+}

@@ -1,0 +1,252 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+const (
+	// reviewToken stands for the PageToken of an export of a Selection, which resumes with the rows that its output lacks.
+	reviewToken = "review"
+	// maxLookupBytes and maxLookupCount bound the ids of one query, which must fit in a token.
+	maxLookupBytes, maxLookupCount = 1800, 500
+	// maxScanCount is the number of scans for ids beyond which one transfer of all rows of a source costs less.
+	maxScanCount = 4
+	// maxConcurrentLookupCount is a quarter of the default of user_limits.max_concurrency.
+	maxConcurrentLookupCount = 8
+)
+
+// Review identifies the rows of a Selection.
+type Review struct {
+	Tag      string `json:"tag"`
+	RowCount int    `json:"row_count"`
+	// SHA256 is the hash of the sorted references, as JSON Lines.
+	SHA256 string `json:"sha256"`
+}
+
+// MissingRow is a row of a Selection that the output lacks.
+type MissingRow struct {
+	api.RecordReference
+	Reason string `json:"reason"`
+}
+
+// describe returns the zero value if s is nil.
+func (s *Selection) describe() Review {
+	if s == nil {
+		return Review{}
+	}
+	digest := sha256.New()
+	encoder := newJSONEncoder(digest)
+	for _, reference := range s.Rows {
+		_ = encoder.Encode(reference) // A hash accepts every write.
+	}
+	return Review{Tag: s.Tag, RowCount: len(s.Rows), SHA256: hex.EncodeToString(digest.Sum(nil))}
+}
+
+// selectionCopier copies the rows of a Selection. It asks a source for many ids in one query.
+type selectionCopier struct {
+	*exporter
+	// mutex guards the exporter and pending, which holds by source and id the rows that the output lacks.
+	mutex   sync.Mutex
+	pending map[string]map[string][]api.RecordReference
+}
+
+func (e *exporter) copySelectedRows(ctx context.Context) error {
+	if err := e.prepareLedger(ctx, nil); err != nil {
+		return err
+	}
+	c := &selectionCopier{exporter: e, pending: map[string]map[string][]api.RecordReference{}}
+	summary := new(api.ExportSummary)
+	for _, reference := range e.Selection.Rows {
+		if c.pending[reference.Source] == nil {
+			c.pending[reference.Source] = map[string][]api.RecordReference{}
+			summary.Sources = append(summary.Sources, e.describeSelectedSource(reference.Source))
+		}
+		c.pending[reference.Source][reference.ID] = append(c.pending[reference.Source][reference.ID], reference)
+	}
+	for row, err := range e.iterateWrittenRows() {
+		if err != nil {
+			return err
+		}
+		c.takePending(row.RecordReference)
+	}
+	e.state.MissingRows = nil
+	lookups, lookupContext := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxConcurrentLookupCount)
+	for _, source := range summary.Sources {
+		if err := c.startLookups(lookupContext, lookups, source.Source); err != nil {
+			return cmp.Or(lookups.Wait(), err)
+		}
+	}
+	if err := lookups.Wait(); err != nil {
+		return err
+	}
+	slices.SortFunc(e.state.MissingRows, func(a, b MissingRow) int { return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.ID, b.ID)) })
+	return c.writeBatch(&client.Batch{Summary: summary})
+}
+
+func (e *exporter) describeSelectedSource(name string) api.ExportedSource {
+	info, isListed := e.sourceInfoByName[name]
+	described := api.ExportedSource{Type: info.Type, Scope: info.Scope, HasContent: info.HasContent}
+	described.SourceExplanation = api.SourceExplanation{Source: name, Searched: isListed, Status: api.StatusExhausted}
+	if !isListed {
+		described.Status, described.Detail = api.StatusReconfigured, "the source is not configured, or you may not read it"
+	}
+	return described
+}
+
+// takePending reports whether row was pending.
+func (c *selectionCopier) takePending(row api.RecordReference) bool {
+	references := c.pending[row.Source][row.ID]
+	index := slices.IndexFunc(references, func(reference api.RecordReference) bool { return isSameRow(reference, row) })
+	if index >= 0 {
+		c.pending[row.Source][row.ID] = slices.Delete(references, index, index+1)
+	}
+	return index >= 0
+}
+
+// listPending returns those of ids that the output lacks.
+func (c *selectionCopier) listPending(sourceName string, ids []string) (references []api.RecordReference) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, id := range ids {
+		references = append(references, c.pending[sourceName][id]...)
+	}
+	return references
+}
+
+func (c *selectionCopier) startLookups(ctx context.Context, lookups *errgroup.Group, sourceName string) error {
+	c.mutex.Lock()
+	maps.DeleteFunc(c.pending[sourceName], func(_ string, references []api.RecordReference) bool { return len(references) == 0 })
+	ids := slices.Sorted(maps.Keys(c.pending[sourceName]))
+	c.mutex.Unlock()
+	if described := c.describeSelectedSource(sourceName); !described.Searched {
+		c.addMissingRows(c.listPending(sourceName, ids), described.Detail)
+		return nil
+	}
+	groups := groupIDs(ids)
+	if len(groups) > maxScanCount && !c.pushesIDs(ctx, sourceName, ids[0]) {
+		lookups.Go(func() error { return c.lookUp(ctx, sourceName, "*", ids) })
+		return nil
+	}
+	for _, group := range groups {
+		lookups.Go(func() error { return c.lookUp(ctx, sourceName, formatIDQuery(group), group) })
+	}
+	return ctx.Err()
+}
+
+func groupIDs(ids []string) (groups [][]string) {
+	start, byteCount := 0, 0
+	for index, id := range ids {
+		if byteCount += len(id) + 1; index > start && (byteCount > maxLookupBytes || index-start == maxLookupCount) {
+			groups, start, byteCount = append(groups, ids[start:index]), index, len(id)+1
+		}
+	}
+	if start < len(ids) {
+		groups = append(groups, ids[start:])
+	}
+	return groups
+}
+
+func formatIDQuery(ids []string) string {
+	values := make([]string, len(ids))
+	for index, id := range ids {
+		values[index] = query.QuoteValue(id)
+	}
+	return "id:(" + strings.Join(values, " OR ") + ")"
+}
+
+// pushesIDs reports whether the source selects rows by id, or whether that is unknown.
+func (c *selectionCopier) pushesIDs(ctx context.Context, sourceName, id string) bool {
+	request := api.SearchRequest{Query: formatIDQuery([]string{id}), Sources: []string{sourceName}}
+	explanation, err := c.server.Explain(ctx, api.ExplainRequest{SearchRequest: request})
+	return err != nil || slices.ContainsFunc(explanation.Sources, func(source api.SourceExplanation) bool { return source.PushedFilter != "" })
+}
+
+// lookUp copies the rows with ids, which queryText matches, and records those that have gone.
+func (c *selectionCopier) lookUp(ctx context.Context, sourceName, queryText string, ids []string) error {
+	err := c.copyMatches(ctx, api.SearchRequest{Query: queryText, Sources: []string{sourceName}}, ids)
+	// No query can hold an id that is very long or has a control character.
+	if hasProblemCode(err, api.CodeInvalidQuery) || hasProblemCode(err, api.CodeTokenBudgetExceeded) {
+		err = c.copyRecords(ctx, c.listPending(sourceName, ids))
+	}
+	switch {
+	case err == nil:
+		c.addMissingRows(c.listPending(sourceName, ids), "the source no longer has the row")
+	case c.Request.AllowIncomplete && hasProblemCode(err, api.CodeSourceFailed):
+		c.addMissingRows(c.listPending(sourceName, ids), "the source failed: "+err.Error())
+	default:
+		return err
+	}
+	return nil
+}
+
+func hasProblemCode(err error, code api.ErrorCode) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Code == code
+}
+
+func (c *selectionCopier) copyMatches(ctx context.Context, request api.SearchRequest, ids []string) error {
+	for batch, err := range c.server.Export(ctx, request) {
+		if err == nil {
+			err = c.writeBatch(&client.Batch{Rows: batch.Rows, NextPageToken: reviewToken})
+		}
+		if err != nil || batch.NextPageToken != "" && len(batch.Rows) > 0 && len(c.listPending(request.Sources[0], ids)) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *selectionCopier) copyRecords(ctx context.Context, references []api.RecordReference) error {
+	for _, reference := range references {
+		row, err := c.server.FetchRecord(ctx, reference)
+		if err == nil {
+			err = c.writeBatch(&client.Batch{Rows: []api.Row{*row}, NextPageToken: reviewToken})
+		}
+		if err != nil && !hasProblemCode(err, api.CodeNotFound) {
+			return fmt.Errorf("row %.200q of source %s: %w", reference.ID, reference.Source, err)
+		}
+	}
+	return nil
+}
+
+// writeBatch writes the pending rows of batch. A keyword matches in any letter case, so a query can return others.
+func (c *selectionCopier) writeBatch(batch *client.Batch) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	batch.Rows = slices.DeleteFunc(batch.Rows, func(row api.Row) bool { return !c.takePending(row.GetReference()) })
+	for index := range batch.Rows {
+		batch.Rows[index].MayRepeat = false
+	}
+	if err := c.startWriting(); err != nil {
+		return err
+	}
+	if err := c.writeRows(batch); err != nil {
+		return err
+	}
+	c.recordPosition(batch)
+	return c.recordProgress()
+}
+
+func (c *selectionCopier) addMissingRows(references []api.RecordReference, reason string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, reference := range references {
+		c.state.MissingRows = append(c.state.MissingRows, MissingRow{RecordReference: reference, Reason: reason})
+	}
+}

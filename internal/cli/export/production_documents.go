@@ -53,6 +53,8 @@ type document struct {
 	parentOffset  int
 	valueByColumn map[string]string
 	exceptions    []string
+	// attachmentNames holds the file name of each attachment, or else its media type.
+	attachmentNames []string
 }
 
 // listDocuments returns the row of current, and then its attachments, each followed by its own.
@@ -134,6 +136,7 @@ func appendFamily(documents []*document, added *document, depth int) []*document
 	}
 	for _, file := range files {
 		attachment := &document{name: file.Name, mediaType: file.MediaType, content: file.Content, parentOffset: offset}
+		added.attachmentNames = append(added.attachmentNames, cmp.Or(file.Name, file.MediaType))
 		if attachment.content == nil {
 			attachment.content = []byte{}
 		}
@@ -190,7 +193,8 @@ func (d *document) extractText(ctx context.Context) (string, error) {
 func (d *document) extractMessageText() (string, error) {
 	content, err := d.message.ExtractWithHeader(nil)
 	for _, part := range content.UnsearchableParts {
-		if !strings.HasSuffix(part, ": "+string(extract.ReasonPicture)) { // The picture is a document of its own.
+		isAttachment := func(name string) bool { return strings.HasPrefix(part, name+": ") }
+		if !slices.ContainsFunc(d.attachmentNames, isAttachment) { // An attachment has exceptions of its own.
 			d.exceptions = append(d.exceptions, part)
 		}
 	}

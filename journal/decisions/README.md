@@ -7,6 +7,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | --- | --- |
 | [admission](admission.md) | Admission by CPU lag |
 | [baseline](baseline.md) | The baseline |
+| [binary-office-formats](binary-office-formats.md) | DOC, XLS, PPT, RTF, MSG and TNEF |
 | [bounded-prefetch](bounded-prefetch.md) | Bounded prefetch |
 | [bounds](bounds.md) | Bounds: whom a merge of thousands of streams must ask |
 | [connector-locators](connector-locators.md) | Locators of S3, OpenSearch and REST |

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/content/microsoft"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	// chunkBytes is the unit in which text is stored and charged.
 	chunkBytes = 16 << 10
 	// breakMarker stands for writeOptionalBreak in a text that is written later. It is a Unicode noncharacter, so no text needs it.
-	breakMarker = "\uffff"
+	breakMarker = microsoft.OptionalBreak
 	// An alternative takes alternativeMemoryBytes in the arrays that hold it, and counts as alternativeTextBytes against maxTextBytes.
 	alternativeMemoryBytes, alternativeTextBytes = 96, 8
 )

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/microsoft"
 )
 
 // fileReader fills the open part with a file of one format.
@@ -50,9 +51,15 @@ func detectFormat(file File) fileReader {
 		return (*extraction).readTar
 	case email.IsCMS(content):
 		return (*extraction).readSigned
-	// RTF and PostScript look like text, but escapes and operators split their words.
-	case hasPrefix("\xd0\xcf\x11\xe0"), bytes.HasPrefix(bytes.TrimLeft(getPrefix(content), "\ufeff \r\n"), []byte(`{\rtf`)), hasPrefix("%!PS"):
-		return (*extraction).reportUnsupported
+	case microsoft.IsCompoundFile(content):
+		return newMicrosoftReader(microsoft.ReadCompoundFile)
+	case microsoft.IsTNEF(content):
+		return newMicrosoftReader(microsoft.ReadTNEF)
+	case microsoft.IsRTF(content):
+		return newMicrosoftReader(microsoft.ReadRTF)
+	// PostScript looks like text, but escapes and operators split its words.
+	case hasPrefix("%!PS"):
+		return func(*extraction, File) error { return partError{ReasonUnsupported} }
 	case isAppleMail(content):
 		return (*extraction).readAppleMail
 	case isCarriageReturnMail(file):
@@ -64,14 +71,6 @@ func detectFormat(file File) fileReader {
 	default:
 		return nil
 	}
-}
-
-func (x *extraction) reportUnsupported(file File) error {
-	// Office wraps a document that has a password in a compound file.
-	if bytes.Contains(file.Content, []byte("E\x00n\x00c\x00r\x00y\x00p\x00t\x00e\x00d\x00P\x00a\x00c\x00k\x00")) {
-		return partError{ReasonEncrypted}
-	}
-	return partError{ReasonUnsupported}
 }
 
 // readSigned reads the file inside a signature, such as contract.pdf in contract.pdf.p7m.

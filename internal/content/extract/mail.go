@@ -146,9 +146,13 @@ func (x *extraction) readMessage(raw []byte) error {
 	if err := cmp.Or(x.spend(len(raw)), x.reserve(2*len(raw))); err != nil {
 		return err
 	}
-	prefix := x.part.name + "/"
 	message := email.Parse(raw)
 	defer x.setMessageDate(len(x.result.Dates), x.result.MissingDateReason, message)
+	return x.readParsedMessage(message)
+}
+
+func (x *extraction) readParsedMessage(message *email.Part) error {
+	prefix := x.part.name + "/"
 	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
 		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
 	})

@@ -37,6 +37,7 @@ func TestLeavesOutSettingsAndFragmentsOfWords(t *testing.T) {
 func TestSearchesEveryPartOfAPackage(t *testing.T) {
 	const relationships = `<Relationship Type="http://schemas.example/aFChunk" Target="/word/included.xml"/>`
 	for name, content := range map[string]string{
+		"word/chunk.doc":                          `{\rtf1 kickback}`,
 		"word/chunk.bin":                          "<html><p>kick<b>back</b>",
 		"word/included.xml":                       "<html><p>kick<b>back</b></p></html>",
 		"word/chunk.mhtml":                        "MIME-Version: 1.0\nContent-Transfer-Encoding: quoted-printable\n\nkick=\nback",
@@ -66,8 +67,11 @@ func TestListsEveryPartOfAPackageThatItCannotRead(t *testing.T) {
 		name, content string
 		expected      []string
 	}{
-		{"word/chunk.doc", `{\rtf1 kickback}`, []string{"a/chunk.doc: unsupported format"}},
-		{"word/vbaProject.bin", "\xd0\xcf\x11\xe0", []string{"a/vbaProject.bin: unsupported format"}},
+		{"word/vbaProject.bin", "\xd0\xcf\x11\xe0", []string{"a/vbaProject.bin: damaged"}},
+		{
+			"word/vbaProject.bin", string(filesample.BuildCompoundFile(map[string]string{"VBA/dir": "x"})),
+			[]string{"a/vbaProject.bin: unsupported format"},
+		},
 		{"word/media/call.mp3", "", []string{"a/call.mp3: audio"}},
 		{"word/media/table.emf", "\x01\x00\x00\x00\x00\x00", []string{"a/table.emf: unsupported format"}},
 		{"word/header1.xml", `<pic:pic><a:ext cx="5760000" cy="8150000"/></pic:pic>`, []string{"a: scanned"}},

@@ -11,7 +11,11 @@ import (
 	"unicode"
 )
 
-const sharedStringsPart = "xl/sharedstrings.xml"
+const (
+	sharedStringsPart = "xl/sharedstrings.xml"
+	// styleBytes is the memory of one cell style.
+	styleBytes = 64
+)
 
 // workbook holds what the cells of an XLSX file refer to.
 type workbook struct {
@@ -30,7 +34,7 @@ type workbook struct {
 	reservedSharedBytes int
 }
 
-func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {
+func newWorkbook(x *extraction) *workbook {
 	book := &workbook{markupHandler: markupHandler{x: x}, formatByID: map[string]numberFormat{}}
 	for id, code := range builtInFormatCodes {
 		book.formatByID[id] = parseNumberFormat(code)
@@ -41,6 +45,11 @@ func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {
 			book.formatByID[strconv.Itoa(id)] = numberFormat{isDate: true, isDuration: id == 46}
 		}
 	}
+	return book
+}
+
+func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {
+	book := newWorkbook(x)
 	for _, name := range []string{"xl/workbook.xml", "xl/styles.xml", sharedStringsPart} {
 		if err := x.scanEntry(findEntry(entries, name), book); err != nil {
 			return nil, err
@@ -57,13 +66,7 @@ func (b *workbook) startElement(element *xmlElement) error {
 		is1904, _ := strconv.ParseBool(element.getAttribute("date1904"))
 		b.is1904 = b.is1904 || is1904
 	case "numfmt":
-		code := element.getAttribute("formatcode")
-		if err := b.x.reserve(formatBytesPerCodeByte * len(code)); err != nil {
-			return err
-		}
-		b.formatByID[element.getAttribute("numfmtid")] = parseNumberFormat(code)
-		// A format such as 0 "units" adds its text to each cell.
-		return b.writeStringLiterals(code)
+		return b.addNumberFormat(element.getAttribute("numfmtid"), element.getAttribute("formatcode"))
 	case "cellxfs":
 		b.isInStyles = true
 	case "xf":
@@ -78,6 +81,15 @@ func (b *workbook) startElement(element *xmlElement) error {
 	return nil
 }
 
+func (b *workbook) addNumberFormat(formatID, code string) error {
+	if err := b.x.reserve(formatBytesPerCodeByte * len(code)); err != nil {
+		return err
+	}
+	b.formatByID[formatID] = parseNumberFormat(code)
+	// A format such as 0 "units" adds its text to each cell.
+	return b.writeStringLiterals(code)
+}
+
 func (b *workbook) endElement(name []byte) error {
 	switch string(name) {
 	case "cellxfs":
@@ -88,7 +100,6 @@ func (b *workbook) endElement(name []byte) error {
 		b.sharedEnds = append(b.sharedEnds, int32(len(b.sharedText)))
 		b.isShown = append(b.isShown, false)
 	}
-	const styleBytes = 64
 	growth := cap(b.sharedText) + 5*cap(b.sharedEnds) + styleBytes*(len(b.formats)+len(b.formatByID)) - b.reservedSharedBytes
 	b.reservedSharedBytes += growth
 	if b.reservedSharedBytes > 2*maxTextBytes {

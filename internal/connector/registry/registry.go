@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/overlay"
 	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
 	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
+	"github.com/fedsearch/fedsearch/internal/connector/directory"
 	"github.com/fedsearch/fedsearch/internal/connector/imap"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/connector/opensearch"
@@ -22,6 +23,7 @@ import (
 
 var openerByType = map[string]func(*config.Source, source.Environment) (source.Connector, error){
 	// One type a line, in alphabetical order.
+	"directory":  directory.Open,
 	"gateway":    native.OpenGateway,
 	"imap":       imap.Open,
 	"native":     native.Open,

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/connector/common/objectstore"
 )
 
 // This file detects objects that were deleted or overwritten between their listing and their download.
@@ -23,11 +25,11 @@ type listingOrigin struct {
 
 // isDeleted reports whether the request that returned listed no longer does. A listing by the key itself is no proof, since it
 // is also empty if the store cannot represent the key in a reply or in a request.
-func (o *operation) isDeleted(ctx context.Context, listed *object) (bool, error) {
-	if found, err := o.findObject(ctx, listed.Key); found != nil || err != nil {
+func (d *downloader) isDeleted(ctx context.Context, listed *object) (bool, error) {
+	if found, err := d.FindObject(ctx, listed.Key); found != nil || err != nil {
 		return false, err
 	}
-	origin := listed.origin
+	origin := listed.Origin.(*listingOrigin)
 	origin.mutex.Lock()
 	defer origin.mutex.Unlock()
 	if origin.repeated != nil && origin.repeated.excludesKey(listed.Key) {
@@ -35,13 +37,13 @@ func (o *operation) isDeleted(ctx context.Context, listed *object) (bool, error)
 	}
 	request := origin.request
 	// Keys may have been added before this one.
-	request.maxCount = min(2*request.maxCount, maxListedCount)
-	repeated, err := o.requireListing(ctx, request, o.extractor.Memory)
+	request.maxCount = min(2*request.maxCount, objectstore.MaxListedCount)
+	repeated, err := d.requireListing(ctx, request, d.limits.Memory)
 	if err != nil {
 		return false, err
 	}
 	if origin.repeated != nil {
-		o.extractor.Memory.Release(request.maxCount * entryBytes)
+		d.limits.Memory.Release(request.maxCount * objectstore.ListedObjectBytes)
 	}
 	origin.repeated = repeated
 	return repeated.excludesKey(listed.Key), nil
@@ -68,22 +70,22 @@ func applyHeader(listed object, header http.Header) object {
 	return listed
 }
 
-func (o *object) isSameVersion(other object) bool {
-	return o.Size == other.Size && o.ETag == other.ETag && o.LastModified.Equal(other.LastModified)
+func isSameVersion(left, right object) bool {
+	return left.Size == right.Size && left.ETag == right.ETag && left.LastModified.Equal(right.LastModified)
 }
 
 // findDownloadedVersion returns the size and the time of the version of listed whose download has header.
 func (c *connector) findDownloadedVersion(ctx context.Context, listed object, header http.Header) (object, error) {
 	downloaded := applyHeader(listed, header)
-	if listed.isSameVersion(downloaded) {
+	if isSameVersion(listed, downloaded) {
 		return listed, nil
 	}
-	switch found, err := c.findObject(ctx, listed.Key); {
+	switch found, err := c.FindObject(ctx, listed.Key); {
 	case err != nil:
 		return listed, err
 	case found == nil:
 		return downloaded, nil
-	case found.isSameVersion(listed):
+	case isSameVersion(*found, listed):
 		// The store describes one version in two ways, as when it decompresses the object.
 		return listed, nil
 	default:

@@ -33,7 +33,7 @@ func TestRowOfAnOverwrittenObjectDescribesOneVersion(t *testing.T) {
 	rows := conformance.ListMatches(t, connector, request)
 	require.Len(t, rows, 1)
 	assert.JSONEq(t, string(conformance.ListMatches(t, connector, request)[0].JSON), string(rows[0].JSON))
-	assert.Equal(t, "14", string(rows[0].GetValue(fieldSize)))
+	assert.Equal(t, "14", string(rows[0].GetValue("size")))
 }
 
 func TestFileNameMatchesAcrossInvisibleDifferences(t *testing.T) {

@@ -54,7 +54,7 @@ func checkDocumentDates(t *testing.T, connector source.Connector) {
 	request := conformance.NewRequest(t, connector, inYear(2019))
 	rows := conformance.ListMatches(t, connector, request)
 	assert.JSONEq(t, `"2019-03-05T10:00:00Z"`, string(rows[0].GetValue("time")))
-	assert.NotNil(t, rows[0].GetValue(memberUploadTime))
+	assert.NotNil(t, rows[0].GetValue("upload_time"))
 	assert.Nil(t, rows[0].GetValue("text"), "the query reads no text")
 	conformance.CheckLocators(t, connector, request, rows, rows)
 }

@@ -3,22 +3,25 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/connector/common/objectstore"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
-// A refusal may end at any time, so its object is a row of every search that its content could match. The repeats and verifyAccess
+// A refusal may end at any time, so its object is a row of every search that its content could match. The repeats and VerifyAccess
 // only keep a short refusal, or one of all objects, from filling the results with such rows.
 
 const (
@@ -58,15 +61,66 @@ func (r *refusal) isAuthorized() bool {
 	return r.getReason() == reasonArchived || r.getReason() == extract.ReasonEncrypted && strings.HasPrefix(r.code, "KMS.")
 }
 
-// download is the content of an object, or the reason why it has none.
+// download is the content of an object, with the header of its reply.
 type download struct {
-	content []byte
-	header  http.Header
-	reason  extract.Reason
-	// isWithheld is true if a later request may get the content.
-	isWithheld bool
-	// memory holds the reservation of content.
-	memory extract.BufferAccount
+	objectstore.Download
+	header http.Header
+}
+
+// downloader reads the objects of one reply.
+type downloader struct {
+	*connector
+	limits  objectstore.DownloadLimits
+	access  accessRecord
+	damaged httpsource.DamageCounter
+}
+
+func (c *connector) NewDownloader(limits objectstore.DownloadLimits) objectstore.Downloader {
+	return &downloader{connector: c, limits: limits}
+}
+
+func (d *downloader) DownloadListed(ctx context.Context, listed *object) (*objectstore.Download, error) {
+	received, err := d.downloadListedObject(ctx, listed)
+	if err != nil {
+		return nil, err
+	}
+	version, err := d.findDownloadedVersion(ctx, *listed, received.header)
+	if err != nil {
+		received.Memory.Release()
+		return nil, err
+	}
+	received.Version = &version
+	return &received.Download, nil
+}
+
+func (d *downloader) DownloadUnlisted(ctx context.Context, key string, timeRemainder int) (*objectstore.Download, error) {
+	received, _, err := d.downloadObject(ctx, &object{Key: key}) // The listing decides what a refusal means.
+	if received == nil {
+		return nil, err
+	}
+	headerTime, timeErr := http.ParseTime(received.header.Get("Last-Modified"))
+	// A store may round the header down or to the nearest second.
+	earliest := headerTime.Add(-time.Second)
+	offset := time.Duration((int64(timeRemainder)-earliest.UnixMilli())&(objectstore.TimeModulus-1)) * time.Millisecond
+	isStoredSize := received.header.Get("Content-Length") == strconv.Itoa(len(received.Content))
+	if timeErr != nil || offset >= 2*time.Second || !isStoredSize {
+		received.Memory.Release()
+		return nil, nil
+	}
+	received.Version = &object{Key: key, LastModified: earliest.Add(offset), Size: int64(len(received.Content))}
+	return &received.Download, nil
+}
+
+func (d *downloader) RetryRead(ctx context.Context, read func() error) error {
+	return httpsource.RetryRowRequest(ctx, read)
+}
+
+func (d *downloader) WithholdObject(err error) *objectstore.Download {
+	if !d.damaged.AcceptError(err) {
+		return nil
+	}
+	failure, _ := errors.AsType[*source.Error](err)
+	return &d.recordRefusal(failure, reasonRefused).Download
 }
 
 // accessRecord holds what the downloads of one reply have shown of the right to read objects.
@@ -76,15 +130,15 @@ type accessRecord struct {
 	refusal atomic.Pointer[source.Error]
 }
 
-func (o *operation) recordRefusal(failure *source.Error, reason extract.Reason) *download {
-	o.access.refusal.Store(failure)
-	return &download{reason: reason, isWithheld: true}
+func (d *downloader) recordRefusal(failure *source.Error, reason extract.Reason) *download {
+	d.access.refusal.Store(failure)
+	return &download{Download: objectstore.Download{Reason: reason, IsWithheld: true}}
 }
 
 // downloadListedObject returns source.ErrRecordNotFound if the object was deleted after it was listed.
-func (o *operation) downloadListedObject(ctx context.Context, listed *object) (*download, error) {
+func (d *downloader) downloadListedObject(ctx context.Context, listed *object) (*download, error) {
 	for repeatCount := 0; ; repeatCount++ {
-		received, refused, err := o.downloadObject(ctx, listed)
+		received, refused, err := d.downloadObject(ctx, listed)
 		if refused == nil {
 			return received, err
 		}
@@ -93,14 +147,14 @@ func (o *operation) downloadListedObject(ctx context.Context, listed *object) (*
 		case reason == "":
 			return nil, refused.failure
 		case reason == reasonArchived:
-			return &download{reason: reason}, nil
+			return &download{Download: objectstore.Download{Reason: reason}}, nil
 		case refused.code == "NoSuchKey":
-			if isDeleted, err := o.isDeleted(ctx, listed); isDeleted || err != nil {
+			if isDeleted, err := d.isDeleted(ctx, listed); isDeleted || err != nil {
 				return nil, cmp.Or(err, source.ErrRecordNotFound)
 			}
 		}
 		if repeatCount == len(confirmationDelays) || refused.isAuthorized() {
-			return o.recordRefusal(refused.failure, reason), nil
+			return d.recordRefusal(refused.failure, reason), nil
 		}
 		if sleep.For(ctx, confirmationDelays[repeatCount]) != nil {
 			return nil, httpsource.NewTimeoutError()
@@ -112,53 +166,54 @@ func (o *operation) downloadListedObject(ctx context.Context, listed *object) (*
 //
 // The body may differ in size from the listing: the object may have been replaced, and Google Cloud Storage decompresses one that
 // was stored with gzip.
-func (o *operation) downloadObject(ctx context.Context, listed *object) (*download, *refusal, error) {
-	response, refused, err := o.sendGet(ctx, listed.Key, nil)
+func (d *downloader) downloadObject(ctx context.Context, listed *object) (*download, *refusal, error) {
+	response, refused, err := d.sendGet(ctx, listed.Key, nil)
 	if response == nil {
 		return nil, refused, err
 	}
 	defer response.Body.Close()
-	o.access.readableKey.Store(new(listed.Key))
-	received := &download{header: response.Header, memory: extract.BufferAccount{Memory: o.extractor.Memory}}
-	availableBytes := o.getMaxFileBytes(o.fileMemory.Available)
-	err = received.memory.Reserve(httpsource.UnreservedBytes)
+	d.access.readableKey.Store(new(listed.Key))
+	received := &download{header: response.Header}
+	received.MediaType, received.Memory.Memory = response.Header.Get("Content-Type"), d.limits.Memory
+	availableBytes := d.limits.AvailableBytes
+	err = received.Memory.Reserve(httpsource.UnreservedBytes)
 	if err == nil {
-		received.content, err = httpsource.BufferBody(response, availableBytes, &received.memory)
+		received.Content, err = httpsource.BufferBody(response, availableBytes, &received.Memory)
 	}
 	// A body that ends with its connection shows no error when it is cut.
 	isUnframed := response.ProtoMajor == 1 && response.ContentLength < 0 && len(response.TransferEncoding) == 0
 	switch {
-	case httpsource.HasCode(err, api.SourceOverlongPage) && availableBytes < o.getMaxFileBytes(o.fileMemory.Limit):
-		err = o.fileMemory.NewShortageError()
+	case httpsource.HasCode(err, api.SourceOverlongPage) && availableBytes < d.limits.MaxFileBytes:
+		err = d.limits.FileMemory.NewShortageError()
 	case httpsource.HasCode(err, api.SourceOverlongPage):
-		received.reason = extract.ReasonTooLarge
+		received.Reason = extract.ReasonTooLarge
 		return received, nil, nil
-	case err == nil && isUnframed && int64(len(received.content)) < listed.Size:
+	case err == nil && isUnframed && int64(len(received.Content)) < listed.Size:
 		err = httpsource.ClassifyReadError(io.ErrUnexpectedEOF)
 	case err == nil:
 		return received, nil, nil
 	}
-	received.memory.Release()
+	received.Memory.Release()
 	return nil, nil, err
 }
 
-// verifyAccess fails if objects were refused and no other can be read now, as after the credentials have lost s3:GetObject. A query
+// VerifyAccess fails if objects were refused and no other can be read now, as after the credentials have lost s3:GetObject. A query
 // that asks for unsearchable rows gets them in any case.
-func (o *operation) verifyAccess(ctx context.Context) error {
-	refused := o.access.refusal.Load()
-	if refused == nil || slices.Contains(o.Residual.ListFields(), query.UnsearchablePartsField) {
+func (d *downloader) VerifyAccess(ctx context.Context, residual query.Filter) error {
+	refused := d.access.refusal.Load()
+	if refused == nil || slices.Contains(residual.ListFields(), query.UnsearchablePartsField) {
 		return nil
 	}
-	if key := o.access.readableKey.Load(); key != nil && o.isAuthorized(ctx, *key) {
+	if key := d.access.readableKey.Load(); key != nil && d.isAuthorized(ctx, *key) {
 		return nil
 	}
-	reply, err := o.requireListing(ctx, listRequest{prefix: o.Prefix, maxCount: maxListedCount}, o.extractor.Memory)
+	reply, err := d.requireListing(ctx, listRequest{prefix: d.Prefix, maxCount: objectstore.MaxListedCount}, d.limits.Memory)
 	if err != nil {
 		return err
 	}
 	const sampleCount = 8
 	for sample := range slices.Chunk(reply.Contents, len(reply.Contents)/sampleCount+1) {
-		if o.isAuthorized(ctx, sample[len(sample)-1].Key) {
+		if d.isAuthorized(ctx, sample[len(sample)-1].Key) {
 			return nil
 		}
 	}

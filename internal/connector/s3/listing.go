@@ -6,39 +6,25 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/common/objectstore"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
-	// minListedCount is 2 because MinIO answers a request for one key with the object whose key is the prefix, as the last.
-	minListedCount = 2
-	// maxEntryBytes bounds the XML of one object, whose key may triple by its escapes. entryBytes is its usual memory.
-	maxEntryBytes, entryBytes = 8 << 10, 1 << 10
+	// maxEntryBytes bounds the XML of one object, whose key may triple by its escapes.
+	maxEntryBytes = 8 << 10
 	// maxParallelLevelCount bounds the enclosing directories that are listed at once.
 	maxParallelLevelCount = 8
 	// maxEmptyReplyCount bounds the consecutive replies that are truncated and hold no key. S3 sends them for long runs of delete markers.
 	maxEmptyReplyCount = 10_000
 )
 
-// object is one entry of a listing.
-type object struct {
-	Key, StorageClass, ETag string
-	LastModified            time.Time
-	Size                    int64
-	// origin is nil if no listing has returned the object.
-	origin *listingOrigin
-	// isRefusedDirectory is true if the object stands for a directory that the store does not list.
-	isRefusedDirectory bool
-}
-
-// isDirectory is true of the empty object that stands for a directory in a console.
-func (o *object) isDirectory() bool { return o.Size == 0 && strings.HasSuffix(o.Key, "/") }
+type object = objectstore.Object
 
 type listing struct {
 	XMLName  xml.Name `xml:"ListBucketResult"`
@@ -59,7 +45,7 @@ type listRequest struct {
 
 // listObjects returns at least one object, unless none is left. It leaves their memory reserved.
 func (c *connector) listObjects(ctx context.Context, request listRequest, memory *extract.Memory) (*listing, *refusal, error) {
-	if err := memory.Reserve(request.maxCount * entryBytes); err != nil {
+	if err := memory.Reserve(request.maxCount * objectstore.ListedObjectBytes); err != nil {
 		return nil, nil, err
 	}
 	reply, refused, err := c.fetchEncodedListing(ctx, request)
@@ -78,7 +64,7 @@ func (c *connector) listObjects(ctx context.Context, request listRequest, memory
 		if listed.Key <= previous {
 			return nil, nil, source.Errorf(api.SourceCursorLoop, "the keys of a listing do not ascend; the store must sort them and support start-after")
 		}
-		listed.origin, previous = origin, listed.Key
+		listed.Origin, previous = origin, listed.Key
 	}
 	return reply, nil, nil
 }
@@ -118,14 +104,24 @@ func (c *connector) requireListing(ctx context.Context, request listRequest, mem
 	return reply, err
 }
 
+func (c *connector) ListObjects(
+	ctx context.Context, request objectstore.ListRequest, memory *extract.Memory,
+) (*objectstore.Listing, error) {
+	reply, err := c.continueListing(ctx, listRequest{request.Prefix, request.After, request.MaxCount}, memory)
+	if err != nil {
+		return nil, err
+	}
+	return &objectstore.Listing{Contents: reply.Contents, IsTruncated: reply.IsTruncated}, nil
+}
+
 // continueListing is requireListing for a request that may start inside a directory below its prefix.
 //
 // It never sends one. When MinIO starts after a key in "a/", it counts the objects of siblings such as "a-old/" toward
 // max-keys, and then leaves keys out or reports a false end (journal/decisions/s3-positions.md). So the rest of the key's own
 // directory is listed first, and then, if that is short, the rest of each enclosing one.
 func (c *connector) continueListing(ctx context.Context, request listRequest, memory *extract.Memory) (*listing, error) {
-	request.maxCount = max(request.maxCount, minListedCount)
-	directory := getDirectory(max(request.after, request.prefix), request.prefix)
+	request.maxCount = max(request.maxCount, objectstore.MinListedCount)
+	directory := objectstore.GetDirectory(max(request.after, request.prefix), request.prefix)
 	reply, err := c.listDirectory(ctx, listRequest{directory, request.after, request.maxCount}, request.prefix, memory)
 	for err == nil && !reply.IsTruncated && directory != request.prefix {
 		missingCount := request.maxCount - len(reply.Contents)
@@ -138,10 +134,10 @@ func (c *connector) continueListing(ctx context.Context, request listRequest, me
 		for directory != request.prefix && len(parts) < maxParallelLevelCount {
 			// "0" follows "/", so this is the least key after the directory.
 			part := &directoryRest{firstKey: strings.TrimSuffix(directory, "/") + "0"}
-			parts, directory = append(parts, part), getDirectory(part.firstKey, request.prefix)
-			following := listRequest{directory, part.firstKey, max(missingCount, minListedCount)}
+			parts, directory = append(parts, part), objectstore.GetDirectory(part.firstKey, request.prefix)
+			following := listRequest{directory, part.firstKey, max(missingCount, objectstore.MinListedCount)}
 			group.Go(func() error {
-				part.first, part.firstErr = c.findObject(ctx, part.firstKey)
+				part.first, part.firstErr = c.FindObject(ctx, part.firstKey)
 				return nil
 			})
 			group.Go(func() (err error) {
@@ -164,11 +160,6 @@ func (c *connector) continueListing(ctx context.Context, request listRequest, me
 	return reply, err
 }
 
-// getDirectory returns key up to its last slash, and at least prefix.
-func getDirectory(key, prefix string) string {
-	return key[:max(len(prefix), strings.LastIndexByte(key, '/')+1)]
-}
-
 // directoryRest is the part of a directory from firstKey on. It takes two requests, since start-after is exclusive.
 type directoryRest struct {
 	firstKey  string
@@ -177,8 +168,10 @@ type directoryRest struct {
 	following *listing
 }
 
-// findObject returns nil if no object has this key.
-func (c *connector) findObject(ctx context.Context, key string) (*object, error) {
+func (c *connector) FindObject(ctx context.Context, key string) (*object, error) {
+	if len(key) > maxKeyBytes {
+		return nil, nil
+	}
 	reply, refused, err := c.listObjects(ctx, listRequest{prefix: key, maxCount: 1}, extract.New(nil).Memory)
 	switch {
 	case err != nil:

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/connector/common/objectstore"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
@@ -77,7 +78,7 @@ func TestLongKeysComeOnceWhileTheBucketChanges(t *testing.T) {
 		random.Shuffle(len(keys), func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
 		stable, additions := slices.Sorted(slices.Values(keys[:200])), keys[200:]
 		bucket := startEmptyObjects(t, stable)
-		connector := newSubject(t, bucket, fmt.Sprint("max_cursor_bytes: ", []int{minCursorBytes, defaultMaxCursorBytes}[seed%2])).OpenConnector(t)
+		connector := newSubject(t, bucket, fmt.Sprint("max_cursor_bytes: ", []int{objectstore.MinCursorBytes, objectstore.DefaultMaxCursorBytes}[seed%2])).OpenConnector(t)
 
 		unmarked, marked := walkWithChanges(t, connector, 7, func(string) {})
 		require.Equal(t, stable, unmarked, "seed %d", seed)
@@ -89,7 +90,7 @@ func TestLongKeysComeOnceWhileTheBucketChanges(t *testing.T) {
 			}
 			return rows
 		}
-		require.Equal(t, readWithoutLocators(maxListedCount), readWithoutLocators(11), "a cursor does not depend on the limit")
+		require.Equal(t, readWithoutLocators(objectstore.MaxListedCount), readWithoutLocators(11), "a cursor does not depend on the limit")
 
 		unmarked, marked = walkWithChanges(t, connector, 3, func(lastKey string) {
 			// Retention removes the last row, often with its directory.
@@ -108,7 +109,7 @@ func TestLongKeysComeOnceWhileTheBucketChanges(t *testing.T) {
 		})
 		require.Subset(t, slices.Concat(unmarked, marked), stable, "seed %d", seed)
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(unmarked))), len(unmarked), "seed %d: an unmarked repeat", seed)
-		if shape[0] <= 3 && connector.Capabilities().MaxCursorBytes == defaultMaxCursorBytes {
+		if shape[0] <= 3 && connector.Capabilities().MaxCursorBytes == objectstore.DefaultMaxCursorBytes {
 			require.Empty(t, marked, "seed %d", seed)
 		}
 	}
@@ -157,7 +158,7 @@ func TestMarksRowsWhenThePositionIsInDoubt(t *testing.T) {
 	isChanged := false
 	unmarked, marked := walkWithChanges(t, newSubject(t, bucket, "max_page_size: 1").OpenConnector(t), 1, func(string) {
 		if !isChanged {
-			for index := range maxSearchCount * maxListedCount {
+			for index := range objectstore.MaxSearchCount * objectstore.MaxListedCount {
 				bucket.Put(fmt.Sprintf("d/a%05d/", index), nil)
 			}
 		}
@@ -169,7 +170,8 @@ func TestMarksRowsWhenThePositionIsInDoubt(t *testing.T) {
 
 func FuzzCursor(f *testing.F) {
 	opened := newSubject(f, startEmptyObjects(f, []string{strings.Repeat("a", 200), "b"}), "").OpenConnector(f)
-	f.Add(string(position{}.advance(strings.Repeat("a", 200), minCursorBytes).encode(minCursorBytes)))
+	shortening := newSubject(f, startEmptyObjects(f, []string{strings.Repeat("a", 200)}), "max_cursor_bytes: 48")
+	f.Add(conformance.ReadRows(f, shortening.OpenConnector(f), source.PageRequest{})[0].Cursor)
 	f.Add("\x00\xff\xff\x03")
 	f.Fuzz(func(t *testing.T, cursor string) {
 		if _, _, err := conformance.FetchRows(t.Context(), opened, source.PageRequest{Cursor: source.NewCursor(cursor)}); err != nil {

@@ -85,7 +85,7 @@ func (c *connector) sendGet(ctx context.Context, key string, parameters url.Valu
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		refused := readRefusal(response)
-		if refused.code == "AccessDenied" && !c.RequesterPays {
+		if refused.code == "AccessDenied" && !c.options.RequesterPays {
 			// S3 does not say that the missing header is the cause.
 			refused.failure.Detail += "; for a Requester Pays bucket, set requester_pays: true"
 		}
@@ -106,7 +106,7 @@ func (c *connector) buildGetRequest(ctx context.Context, key string, parameters 
 		// An object that was stored with a Content-Encoding must arrive as it was stored.
 		request.Header.Set("Accept-Encoding", "identity")
 	}
-	if c.RequesterPays {
+	if c.options.RequesterPays {
 		request.Header.Set("X-Amz-Request-Payer", "requester")
 	}
 	if c.signer != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/connector/common/objectstore"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
@@ -99,7 +100,7 @@ func TestMinIO(t *testing.T) {
 		rows := conformance.ReadRows(t, connector, source.PageRequest{})
 		require.Equal(t, keys, conformance.ListIDs(rows))
 		for index := len(keys) - 10; index < len(keys); index++ {
-			for _, limit := range []int{1, maxListedCount} {
+			for _, limit := range []int{1, objectstore.MaxListedCount} {
 				request := source.PageRequest{Cursor: source.NewCursor(rows[index].Cursor), Limit: limit}
 				require.Equal(t, keys[index+1:], conformance.ListIDs(conformance.ReadRows(t, connector, request)))
 			}

@@ -21,6 +21,7 @@ import (
 const fields = "fields: {subject: {type: text}, owner: {type: keyword}, time: {type: time}}\n"
 
 var entryByType = map[string]string{
+	"directory":  "path: /mnt/cases",
 	"gateway":    fields + "url: http://127.0.0.1:1/mail\nmax_cursor_bytes: 20\nsortable: true",
 	"imap":       "url: imap://127.0.0.1:1/INBOX\nusername: dana\npassword: first\nsortable: true",
 	"native":     fields + "url: http://127.0.0.1:1\nsortable: true\nconstants: {site: paris}",

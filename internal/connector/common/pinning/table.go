@@ -47,6 +47,12 @@ var nativeRuleByPath = map[string]rule{
 }
 
 var ruleByPathByType = map[string]map[string]rule{
+	"directory": {
+		"path":           ignorePinnedByPlan, // It is the dataset name.
+		"max_file_bytes": ignorePinnedByPlan,
+
+		"document_dates": ignoreHarmless,
+	},
 	"gateway": nativeRuleByPath,
 	"native":  nativeRuleByPath,
 	"imap": {

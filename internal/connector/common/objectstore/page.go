@@ -1,4 +1,4 @@
-package s3
+package objectstore
 
 import (
 	"context"
@@ -14,7 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 const (
@@ -34,7 +33,7 @@ const (
 
 // entry is an object that becomes a row.
 type entry struct {
-	object
+	Object
 	row source.Row
 	// needsDates is true if the object cannot match by its upload time. It then needsContent too, or cannot match at all.
 	needsContent, needsDates bool
@@ -47,7 +46,7 @@ type entry struct {
 
 // operation is one call of FetchPage.
 type operation struct {
-	*connector
+	*Reader
 	source.PageRequest
 	// prefix starts every key that can pass Filter.
 	prefix      string
@@ -64,20 +63,23 @@ type operation struct {
 	entries       []*entry
 	downloadBytes int64
 	// ordinal counts the listed keys. Its start depends on the cursor, so that the keys of two replies do not appear adjacent.
-	ordinal uint16
-	access  accessRecord
-	damaged httpsource.DamageCounter
+	ordinal    uint16
+	downloader Downloader
 }
 
-func (c *connector) newOperation(request source.PageRequest) *operation {
+func (r *Reader) newOperation(request source.PageRequest) *operation {
 	o := &operation{
-		connector: c, PageRequest: request, prefix: c.selectPrefix(request.Filter), account: boundedAccount{account: request.Memory},
+		Reader: r, PageRequest: request, prefix: r.selectPrefix(request.Filter), account: boundedAccount{account: request.Memory},
 		pushed: match.Compile(request.Filter), extractions: semaphore.NewWeighted(maxExtractionCount),
 	}
 	o.extractor = extract.New(&o.account)
-	o.fileMemory = c.environment.SelectFileMemory(&request)
+	o.fileMemory = r.environment.SelectFileMemory(&request)
 	o.extractor.SetFileMemory(o.fileMemory.Limit.MaxFileMemoryBytes, o.fileMemory.Available.MaxFileMemoryBytes, o.fileMemory.NewShortageError)
-	if c.DocumentDates {
+	o.downloader = r.store.NewDownloader(DownloadLimits{
+		Memory: o.extractor.Memory, FileMemory: o.fileMemory,
+		MaxFileBytes: r.GetMaxFileBytes(o.fileMemory.Limit), AvailableBytes: r.GetMaxFileBytes(o.fileMemory.Available),
+	})
+	if r.DocumentDates {
 		o.times = newTimeSelector(request.Residual)
 	}
 	if o.times != nil {
@@ -90,10 +92,10 @@ func (c *connector) newOperation(request source.PageRequest) *operation {
 	return o
 }
 
-func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (next source.Cursor, err error) {
+func (r *Reader) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (next source.Cursor, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	o := c.newOperation(request)
+	o := r.newOperation(request)
 	if len(request.Locators) > 0 {
 		err = o.locateEntries(ctx)
 	} else {
@@ -106,21 +108,21 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		// The keys that were passed after the last row depend on the limit, and a token must not.
 		next = source.NewCursor(string(o.entries[len(o.entries)-1].row.Cursor))
 	}
-	release, err := c.scans.acquireMemory(ctx, o.downloadBytes)
+	release, err := r.scans.acquireMemory(ctx, o.downloadBytes)
 	if err != nil {
 		return source.Cursor{}, err
 	}
 	defer release()
 	// A lack of memory changes how many objects are read at once, and not which.
-	for depth := o.admission.PipelineDepth; len(o.entries) > 0; depth = max(depth/depthReduction, 1) {
+	for depth := o.PipelineDepth; len(o.entries) > 0; depth = max(depth/depthReduction, 1) {
 		err := o.yieldEntries(ctx, depth, yield)
 		isRefused := errors.Is(err, errDepthExceedsMemory)
 		if err != nil && !isRefused {
 			return source.Cursor{}, err
 		}
-		c.scans.recordUsage(o.downloadBytes, o.extractor.Memory.GetPeakBytes(), isRefused)
+		r.scans.recordUsage(o.downloadBytes, o.extractor.Memory.GetPeakBytes(), isRefused)
 	}
-	if err := o.verifyAccess(ctx); err != nil {
+	if err := o.downloader.VerifyAccess(ctx, o.Residual); err != nil {
 		return source.Cursor{}, err
 	}
 	return next, nil
@@ -128,30 +130,30 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 
 // listEntries fills o.entries, and returns the cursor after the keys that it has passed.
 func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
-	request, maxCursorBytes := listRequest{prefix: o.prefix}, o.capabilities.MaxCursorBytes
-	current, err := o.restorePosition(ctx, o.Cursor, request.prefix, o.extractor.Memory)
+	request, maxCursorBytes := ListRequest{Prefix: o.prefix}, o.capabilities.MaxCursorBytes
+	current, err := o.restorePosition(ctx, o.Cursor, request.Prefix, o.extractor.Memory)
 	if err != nil {
 		return source.Cursor{}, err
 	}
 	if (o.possible != nil || o.times != nil) && !o.Cursor.Valid {
 		// The engine does not know yet how common the word is, and a common one fills a page from few objects.
-		o.Limit = min(o.Limit, pipelineDepth)
+		o.Limit = min(o.Limit, MaxPipelineDepth)
 	}
-	request.maxCount = o.Limit
+	request.MaxCount = o.Limit
 	if o.Filter.Kind != query.KindTrue {
-		request.maxCount = min(sampleInterval*o.Limit, maxListedCount)
+		request.MaxCount = min(sampleInterval*o.Limit, MaxListedCount)
 	}
 	o.ordinal = uint16(xxh3.HashString(o.Cursor.Value))
 	for listingCount := 0; listingCount < maxListingCount && len(o.entries) == 0; listingCount++ {
 		if o.Cursor.Valid || listingCount > 0 {
-			request.after = request.prefix + current.key
+			request.After = request.Prefix + current.key
 		}
-		reply, err := o.continueListing(ctx, request, o.extractor.Memory)
+		reply, err := o.store.ListObjects(ctx, request, o.extractor.Memory)
 		if err != nil {
 			return source.Cursor{}, err
 		}
 		for _, listed := range reply.Contents {
-			advanced := current.advance(listed.Key[len(request.prefix):], maxCursorBytes)
+			advanced := current.advance(listed.Key[len(request.Prefix):], maxCursorBytes)
 			if isPassed, err := o.addEntry(listed, current.key, advanced); err != nil || !isPassed {
 				return source.NewCursor(string(current.encode(maxCursorBytes))), err
 			}
@@ -161,25 +163,25 @@ func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
 		if !reply.IsTruncated {
 			return source.Cursor{}, nil
 		}
-		request.maxCount = maxListedCount
+		request.MaxCount = MaxListedCount
 	}
 	return source.NewCursor(string(current.encode(maxCursorBytes))), nil
 }
 
 // addEntry passes over listed, which follows previousKey, or makes it an entry. It returns false if the reply has no room for it.
-func (o *operation) addEntry(listed object, previousKey string, after position) (isPassed bool, _ error) {
+func (o *operation) addEntry(listed Object, previousKey string, after position) (isPassed bool, _ error) {
 	if len(o.entries) == o.Limit {
 		return false, nil
 	}
-	if listed.isDirectory() {
+	if listed.IsDirectory() {
 		return true, nil
 	}
-	added := &entry{object: listed}
+	added := &entry{Object: listed}
 	passesFilter, err := o.describeEntry(added)
 	if err != nil || (!passesFilter && xxh3.HashString(listed.Key)%sampleInterval != 0) {
 		return true, err
 	}
-	isDownloaded := added.needsContent && o.getUnreadReason(&listed, o.fileMemory.Limit) == "" && listed.Size > 0
+	isDownloaded := added.needsContent && o.GetUnreadReason(&listed, o.fileMemory.Limit) == "" && listed.Size > 0
 	if isDownloaded {
 		if o.downloadBytes > 0 && o.downloadBytes+listed.Size > maxDownloadBytes {
 			return false, nil
@@ -188,7 +190,7 @@ func (o *operation) addEntry(listed object, previousKey string, after position) 
 	}
 	added.row.Cursor = after.encode(o.capabilities.MaxCursorBytes)
 	added.row.MayRepeat = after.doubtBytes > 0
-	if passesFilter && !listed.isRefusedDirectory {
+	if passesFilter && !listed.IsRefusedDirectory {
 		added.row.Locator = o.encodeLocator(&listed, previousKey, isDownloaded)
 	}
 	o.entries = append(o.entries, added)
@@ -198,10 +200,10 @@ func (o *operation) addEntry(listed object, previousKey string, after position) 
 // describeEntry builds the part of the row that a listing gives, and decides whether the query needs more.
 func (o *operation) describeEntry(current *entry) (passesFilter bool, _ error) {
 	row := &current.row.Record
-	if current.isRefusedDirectory {
-		return true, encodeRefusedDirectory(&current.object, row)
+	if current.IsRefusedDirectory {
+		return true, encodeRefusedDirectory(&current.Object, row)
 	}
-	if err := describeObject(&current.object).Encode(row); err != nil {
+	if err := describeObject(&current.Object).Encode(row); err != nil {
 		return false, err
 	}
 	current.needsContent = o.possible != nil && o.possible.Match(row) && (!o.OmitsContent || !o.certain.Match(row))
@@ -257,18 +259,18 @@ func (o *operation) yieldEntries(ctx context.Context, depth int, yield func(*sou
 }
 
 func (o *operation) completeEntry(ctx context.Context, current *entry) error {
-	err := httpsource.RetryRowRequest(ctx, func() error {
+	err := o.downloader.RetryRead(ctx, func() error {
 		if current.lookup != nil {
 			return o.readLocatedEntry(ctx, current)
 		}
 		return o.readContent(ctx, current)
 	})
-	isDamaged := current.needsContent && o.damaged.AcceptError(err)
-	if !isDamaged {
-		return err
+	if err != nil && current.needsContent {
+		if withheld := o.downloader.WithholdObject(err); withheld != nil {
+			return o.extractText(ctx, current, withheld)
+		}
 	}
-	failure, _ := errors.AsType[*source.Error](err)
-	return o.extractText(ctx, current, o.recordRefusal(failure, reasonRefused))
+	return err
 }
 
 // discardContent frees the rows that were read ahead and not yielded.

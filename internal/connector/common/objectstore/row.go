@@ -1,4 +1,4 @@
-package s3
+package objectstore
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 // shownTextBytes bounds the text in a row, apart from the passages that match. Whole files would fill a page with a few rows.
@@ -23,26 +23,28 @@ const shownTextBytes = 32 << 10
 var downloadedFields = []string{email.FieldAttachmentText, email.FieldParties, email.FieldParties + email.NameSuffix, email.FieldText}
 
 // describeObject returns the part of a row that a listing gives.
-func describeObject(listed *object) rowfit.Document {
+func describeObject(listed *Object) rowfit.Document {
 	newKeyword := func(name, value string) rowfit.Member {
 		return rowfit.Member{Name: name, Values: []string{value}, IsScalar: true}
 	}
-	name := path.Base(listed.Key)
+	key := listed.GetDisplayedKey()
+	name := path.Base(key)
 	return rowfit.Document{ID: listed.Key, Time: listed.LastModified, Members: []rowfit.Member{
-		newKeyword(fieldKey, listed.Key), rowfit.NewText(fieldName, name),
+		newKeyword(fieldKey, key), rowfit.NewText(fieldName, name),
 		newKeyword(fieldExtension, strings.ToLower(strings.TrimPrefix(path.Ext(name), "."))),
 		{Name: fieldSize, Values: []string{strconv.FormatInt(listed.Size, 10)}, IsNumber: true},
 	}}
 }
 
-func (c *connector) getMaxFileBytes(environment source.Environment) int64 {
-	return int64(environment.LimitFileBytes(int(c.MaxFileBytes), 1))
+// GetMaxFileBytes returns the size above which an object is too large to search.
+func (r *Reader) GetMaxFileBytes(environment source.Environment) int64 {
+	return int64(environment.LimitFileBytes(int(r.MaxFileBytes), 1))
 }
 
-// getUnreadReason returns why an object is not worth a download, or "".
-func (c *connector) getUnreadReason(listed *object, environment source.Environment) extract.Reason {
+// GetUnreadReason returns why an object is not worth a download, or "".
+func (r *Reader) GetUnreadReason(listed *Object, environment source.Environment) extract.Reason {
 	switch reason := extract.ClassifyName(listed.Key); {
-	case reason != "" || listed.Size <= c.getMaxFileBytes(environment):
+	case reason != "" || listed.Size <= r.GetMaxFileBytes(environment):
 		return reason
 	default:
 		return extract.ReasonTooLarge
@@ -51,9 +53,9 @@ func (c *connector) getUnreadReason(listed *object, environment source.Environme
 
 // readContent adds the object's text to the row of current.
 func (o *operation) readContent(ctx context.Context, current *entry) (err error) {
-	received := &download{reason: o.getUnreadReason(&current.object, o.fileMemory.Limit)}
-	if received.reason == "" && current.Size > 0 {
-		received, err = o.downloadListedObject(ctx, &current.object)
+	received := &Download{Reason: o.GetUnreadReason(&current.Object, o.fileMemory.Limit)}
+	if received.Reason == "" && current.Size > 0 {
+		received, err = o.downloader.DownloadListed(ctx, &current.Object)
 	}
 	if errors.Is(err, source.ErrRecordNotFound) {
 		current.isOmitted = true
@@ -62,35 +64,33 @@ func (o *operation) readContent(ctx context.Context, current *entry) (err error)
 	if err != nil {
 		return err
 	}
-	current.object, err = o.findDownloadedVersion(ctx, current.object, received.header)
-	if err != nil {
-		received.memory.Release()
-		return err
+	if received.Version != nil {
+		current.Object = *received.Version
 	}
 	return o.extractText(ctx, current, received)
 }
 
 // extractText builds the row of current from received, and releases the memory of received.
-func (o *operation) extractText(ctx context.Context, current *entry, received *download) error {
-	defer received.memory.Release()
+func (o *operation) extractText(ctx context.Context, current *entry, received *Download) error {
+	defer received.Memory.Release()
 	defer source.GetMonitor(ctx).SuspendTimeout()()
-	file := extract.File{Name: path.Base(current.Key), MediaType: received.header.Get("Content-Type"), Content: received.content}
+	file := extract.File{Name: path.Base(current.GetDisplayedKey()), MediaType: received.MediaType, Content: received.Content}
 	if o.extractions.Acquire(ctx, 1) != nil {
-		return httpsource.NewTimeoutError()
+		return newTimeoutError()
 	}
 	defer o.extractions.Release(1)
 	result, err := o.extractor.ReadFile(ctx, file)
 	if ctx.Err() != nil {
-		return httpsource.NewTimeoutError()
+		return newTimeoutError()
 	} else if err != nil {
 		return err
 	}
-	if received.reason != "" {
-		result.UnsearchableParts = []string{received.reason.FormatPart(file.Name)}
+	if received.Reason != "" {
+		result.UnsearchableParts = []string{received.Reason.FormatPart(file.Name)}
 		result.MissingDateReason = "" // That of the absent content.
-		result.AddMissingDateReason(received.reason)
+		result.AddMissingDateReason(received.Reason)
 	}
-	return o.buildRow(current, file.Name, result, received.isWithheld)
+	return o.buildRow(current, file.Name, result, received.IsWithheld)
 }
 
 func (o *operation) buildRow(current *entry, fileName string, result extract.Result, isWithheld bool) error {
@@ -116,7 +116,7 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 	for _, index := range attachmentText.FindMatchingValues(o.Residual) {
 		matchedNames = append(matchedNames, names[index])
 	}
-	document := describeObject(&current.object)
+	document := describeObject(&current.Object)
 	document.Members = append(document.Members, ownText, attachmentText,
 		rowfit.Member{Name: email.FieldMatchedAttachments, Values: matchedNames},
 		rowfit.Member{Name: query.UnsearchablePartsField, Values: result.UnsearchableParts})
@@ -135,4 +135,13 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 	}
 	current.reservedBytes = len(current.row.JSON)
 	return nil
+}
+
+func encodeRefusedDirectory(refused *Object, row *record.Record) error {
+	directory := strings.TrimSuffix(refused.Key, DirectoryEnd)
+	return rowfit.Document{ID: directory, Members: []rowfit.Member{
+		{Name: fieldKey, Values: []string{directory}, IsScalar: true},
+		{Name: query.UnsearchablePartsField, Values: []string{extract.Reason("listing denied").FormatPart(directory)}},
+		{Name: query.UnsearchedFieldsMember, Values: schema.ListNames(query.UnsearchablePartsField)},
+	}}.Encode(row)
 }

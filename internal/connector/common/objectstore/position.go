@@ -1,4 +1,4 @@
-package s3
+package objectstore
 
 import (
 	"bytes"
@@ -26,8 +26,8 @@ const (
 	// minSpanBytes is the shortest span that is worth its room in a cursor and its request.
 	minSpanBytes = 12
 	hashBytes    = 5
-	// maxSearchCount bounds the listings that look for a span behind keys that were added later.
-	maxSearchCount = 5
+	// MaxSearchCount bounds the listings that look for a span behind keys that were added later.
+	MaxSearchCount = 5
 )
 
 // The flags of a span. Tokens store these values.
@@ -155,7 +155,7 @@ func hashKey(key string) string {
 var errMalformedCursor = source.Errorf(api.SourceReconfigured, "the cursor is not of this source's format")
 
 // restorePosition decodes cursor. It sends a request for each span that was omitted.
-func (c *connector) restorePosition(ctx context.Context, cursor source.Cursor, prefix string, memory *extract.Memory) (p position, _ error) {
+func (r *Reader) restorePosition(ctx context.Context, cursor source.Cursor, prefix string, memory *extract.Memory) (p position, _ error) {
 	if !cursor.Valid {
 		return p, nil
 	}
@@ -180,7 +180,7 @@ func (c *connector) restorePosition(ctx context.Context, cursor source.Cursor, p
 		if length[1]&flagOmitted == 0 {
 			p.key += readText(current.end - current.start)
 		} else if hash := readText(hashBytes); !isMalformed {
-			found, isCertain, err := c.findSpan(ctx, prefix, p.key, current, hash, memory)
+			found, isCertain, err := r.findSpan(ctx, prefix, p.key, current, hash, memory)
 			if found == "" {
 				if !isCertain && (p.doubtBytes == 0 || p.doubtBytes > len(p.key)) {
 					p.doubtBytes = len(p.key) + 1
@@ -200,24 +200,24 @@ func (c *connector) restorePosition(ctx context.Context, cursor source.Cursor, p
 
 // findSpan returns known with the bytes of missing, or "" if no key has them. isCertain is then true if every
 // unchanged key under known is unread.
-func (c *connector) findSpan(ctx context.Context, prefix, known string, missing span, hash string, memory *extract.Memory) (_ string, isCertain bool, _ error) {
-	request := listRequest{prefix: prefix + known, maxCount: minListedCount}
-	for searchCount := 0; searchCount < maxSearchCount || missing.isForced; searchCount++ {
-		reply, err := c.continueListing(ctx, request, memory)
+func (r *Reader) findSpan(ctx context.Context, prefix, known string, missing span, hash string, memory *extract.Memory) (_ string, isCertain bool, _ error) {
+	request := ListRequest{Prefix: prefix + known, MaxCount: MinListedCount}
+	for searchCount := 0; searchCount < MaxSearchCount || missing.isForced; searchCount++ {
+		reply, err := r.store.ListObjects(ctx, request, memory)
 		if err != nil {
 			return "", false, err
 		}
-		memory.Release(request.maxCount * entryBytes)
+		memory.Release(request.MaxCount * ListedObjectBytes)
 		for _, listed := range reply.Contents {
 			if key := listed.Key[len(prefix):]; len(key) >= missing.end && hashKey(key[:missing.end]) == hash {
 				return key[:missing.end], true, nil
 			}
-			request.after = listed.Key
+			request.After = listed.Key
 		}
 		if !reply.IsTruncated {
 			return "", !missing.isForced, nil
 		}
-		request.maxCount = maxListedCount
+		request.MaxCount = MaxListedCount
 	}
 	return "", false, nil
 }

@@ -1,4 +1,4 @@
-package s3
+package objectstore
 
 import (
 	"slices"
@@ -13,7 +13,7 @@ import (
 // caselessCharacters are equal only to themselves when keywords are compared.
 const caselessCharacters = "0123456789/-_."
 
-func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {
+func (r *Reader) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {
 	if predicate.Field == query.IDField {
 		return store.ClassifyRowID(predicate)
 	}
@@ -21,24 +21,24 @@ func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 }
 
 // selectPrefix returns a prefix of every key that can satisfy filter. Stores compare it bytewise.
-func (c *connector) selectPrefix(filter query.Filter) string {
+func (r *Reader) selectPrefix(filter query.Filter) string {
 	// Some stores refuse a prefix with an empty segment, a segment of dots, or a long one.
 	const maxAddedBytes = 200
-	added := c.findAddedPrefix(filter)
+	added := r.findAddedPrefix(filter)
 	for index, character := range added {
-		if strings.HasSuffix("/"+c.Prefix+added[:index], "/") && strings.ContainsRune("/. ", character) ||
+		if strings.HasSuffix("/"+r.Prefix+added[:index], "/") && strings.ContainsRune("/. ", character) ||
 			index >= maxAddedBytes || character == '\\' || character == utf8.RuneError || unicode.IsControl(character) {
-			return c.Prefix + added[:index]
+			return r.Prefix + added[:index]
 		}
 	}
-	return c.Prefix + added
+	return r.Prefix + added
 }
 
 // findAddedPrefix returns what follows the configured prefix in every key that satisfies filter.
-func (c *connector) findAddedPrefix(filter query.Filter) string {
+func (r *Reader) findAddedPrefix(filter query.Filter) string {
 	var prefixes []string
 	for _, child := range filter.Children {
-		prefixes = append(prefixes, c.findAddedPrefix(child))
+		prefixes = append(prefixes, r.findAddedPrefix(child))
 	}
 	switch predicate := filter.Predicate; {
 	case filter.Kind == query.KindAnd:
@@ -46,12 +46,12 @@ func (c *connector) findAddedPrefix(filter query.Filter) string {
 	case filter.Kind == query.KindOr:
 		last := slices.Max(prefixes)
 		return last[:countSharedBytes(slices.Min(prefixes), last)]
-	case filter.Kind != query.KindPredicate || len(predicate.Value) < len(c.Prefix):
+	case filter.Kind != query.KindPredicate || len(predicate.Value) < len(r.Prefix):
 		return ""
-	case predicate.Field == query.IDField && strings.HasPrefix(predicate.Value, c.Prefix):
-		return predicate.Value[len(c.Prefix):]
-	case predicate.Field == fieldKey && strings.EqualFold(predicate.Value[:len(c.Prefix)], c.Prefix):
-		rest := predicate.Value[len(c.Prefix):]
+	case predicate.Field == query.IDField && strings.HasPrefix(predicate.Value, r.Prefix):
+		return predicate.Value[len(r.Prefix):]
+	case predicate.Field == fieldKey && strings.EqualFold(predicate.Value[:len(r.Prefix)], r.Prefix):
+		rest := predicate.Value[len(r.Prefix):]
 		return rest[:len(rest)-len(strings.TrimLeft(rest, caselessCharacters))]
 	default:
 		return ""

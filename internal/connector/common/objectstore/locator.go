@@ -1,12 +1,10 @@
-package s3
+package objectstore
 
 import (
 	"context"
 	"encoding/binary"
-	"net/http"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +23,8 @@ const (
 	flagHashed = 1 << 14
 
 	trailerBytes = 2
+	// TimeModulus bounds the lower bits of a trailer with flagTimed.
+	TimeModulus = flagTimed
 )
 
 const (
@@ -44,11 +44,11 @@ type lookup struct {
 	// timeRemainder and ordinal are the lower bits of the trailer, with and without isTimed.
 	timeRemainder, ordinal int
 	// listRange, if set, returns a listing that several lookups share.
-	listRange func() (*listing, error)
+	listRange func() (*Listing, error)
 }
 
 // encodeLocator returns the locator of listed. previousKey is the key before it, without the prefix of the walk.
-func (o *operation) encodeLocator(listed *object, previousKey string, isDownloaded bool) []byte {
+func (o *operation) encodeLocator(listed *Object, previousKey string, isDownloaded bool) []byte {
 	key := listed.Key[len(o.prefix):]
 	trailer := o.ordinal % flagHashed
 	switch length := countDistinguishingBytes(previousKey, key); {
@@ -99,8 +99,8 @@ func (o *operation) locateEntries(ctx context.Context) error {
 	}
 	slices.SortFunc(listed, func(left, right *lookup) int { return strings.Compare(left.key, right.key) })
 	maxKeyCount := maxSharedListedCount
-	if len(listed) > o.admission.PipelineDepth {
-		maxKeyCount = maxListedCount
+	if len(listed) > o.PipelineDepth {
+		maxKeyCount = MaxListedCount
 	}
 	for len(listed) > 0 {
 		listed = listed[o.shareListing(ctx, listed, maxKeyCount):]
@@ -111,15 +111,15 @@ func (o *operation) locateEntries(ctx context.Context) error {
 // shareListing lets the leading lookups share one listing of up to maxKeyCount keys in one directory, and returns their number.
 func (o *operation) shareListing(ctx context.Context, lookups []*lookup, maxKeyCount int) (count int) {
 	first := lookups[0]
-	request := listRequest{prefix: getDirectory(first.key, o.prefix), after: first.key}
+	request := ListRequest{Prefix: GetDirectory(first.key, o.prefix), After: first.key}
 	for ; count < len(lookups); count++ {
 		keyCount := (lookups[count].ordinal-first.ordinal)&(flagHashed-1) + 1
-		if keyCount > maxKeyCount || getDirectory(lookups[count].key, o.prefix) != request.prefix {
+		if keyCount > maxKeyCount || GetDirectory(lookups[count].key, o.prefix) != request.Prefix {
 			break
 		}
-		request.maxCount = keyCount
+		request.MaxCount = keyCount
 	}
-	listRange := sync.OnceValues(func() (*listing, error) { return o.continueListing(ctx, request, o.extractor.Memory) })
+	listRange := sync.OnceValues(func() (*Listing, error) { return o.store.ListObjects(ctx, request, o.extractor.Memory) })
 	for _, sharing := range lookups[:count] {
 		// The listing starts after the first key, unless that is only the start of one.
 		if count > 1 && (sharing != first || first.hash != "") {
@@ -136,13 +136,13 @@ func (o *operation) readLocatedEntry(ctx context.Context, current *entry) error 
 		found, err = o.findLocatedObject(ctx, current.lookup)
 	}
 	current.isOmitted = true
-	if found == nil || found.isDirectory() {
+	if found == nil || found.IsDirectory() {
 		return err
 	}
 	if received != nil {
-		defer received.memory.Release()
+		defer received.Memory.Release()
 	}
-	current.object = *found
+	current.Object = *found
 	passesFilter, err := o.describeEntry(current)
 	if !passesFilter {
 		return err
@@ -159,29 +159,20 @@ func (o *operation) readLocatedEntry(ctx context.Context, current *entry) error 
 	}
 }
 
-// downloadUnlistedObject returns nil unless the download shows that the object of a locator with flagTimed is unchanged.
-func (o *operation) downloadUnlistedObject(ctx context.Context, sought *lookup) (*object, *download, error) {
+// downloadUnlistedObject returns nil unless the download alone gives the object of a locator with flagTimed.
+func (o *operation) downloadUnlistedObject(ctx context.Context, sought *lookup) (*Object, *Download, error) {
 	if !sought.isTimed {
 		return nil, nil, nil
 	}
-	received, _, err := o.downloadObject(ctx, &object{Key: sought.key}) // The listing decides what a refusal means.
+	received, err := o.downloader.DownloadUnlisted(ctx, sought.key, sought.timeRemainder)
 	if received == nil {
 		return nil, nil, err
 	}
-	headerTime, timeErr := http.ParseTime(received.header.Get("Last-Modified"))
-	// A store may round the header down or to the nearest second.
-	earliest := headerTime.Add(-time.Second)
-	offset := time.Duration((int64(sought.timeRemainder)-earliest.UnixMilli())&(flagTimed-1)) * time.Millisecond
-	isStoredSize := received.header.Get("Content-Length") == strconv.Itoa(len(received.content))
-	if timeErr != nil || offset >= 2*time.Second || !isStoredSize {
-		received.memory.Release()
-		return nil, nil, nil
-	}
-	return &object{Key: sought.key, LastModified: earliest.Add(offset), Size: int64(len(received.content))}, received, nil
+	return received.Version, received, nil
 }
 
 // findLocatedObject returns nil if no listing has the object.
-func (o *operation) findLocatedObject(ctx context.Context, sought *lookup) (*object, error) {
+func (o *operation) findLocatedObject(ctx context.Context, sought *lookup) (*Object, error) {
 	if sought.listRange != nil {
 		found, err := sought.selectObject(sought.listRange())
 		if found != nil || err != nil {
@@ -189,12 +180,12 @@ func (o *operation) findLocatedObject(ctx context.Context, sought *lookup) (*obj
 		}
 	}
 	if sought.hash == "" {
-		return o.findObject(ctx, sought.key)
+		return o.store.FindObject(ctx, sought.key)
 	}
-	return sought.selectObject(o.continueListing(ctx, listRequest{prefix: sought.key, maxCount: hashedListedCount}, o.extractor.Memory))
+	return sought.selectObject(o.store.ListObjects(ctx, ListRequest{Prefix: sought.key, MaxCount: hashedListedCount}, o.extractor.Memory))
 }
 
-func (l *lookup) selectObject(reply *listing, err error) (*object, error) {
+func (l *lookup) selectObject(reply *Listing, err error) (*Object, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package s3
+package objectstore
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 const (
@@ -41,12 +40,12 @@ func (q *scanQueue) acquireMemory(ctx context.Context, downloadBytes int64) (rel
 	}
 	defer source.GetMonitor(ctx).SuspendTimeout()()
 	if q.head.Acquire(ctx, 1) != nil {
-		return nil, httpsource.NewTimeoutError()
+		return nil, newTimeoutError()
 	}
 	defer q.head.Release(1)
 	estimatedBytes := min(downloadBytes*q.memoryPercent.Load()/100, q.capacityBytes)
 	if q.memory.Acquire(ctx, estimatedBytes) != nil {
-		return nil, httpsource.NewTimeoutError()
+		return nil, newTimeoutError()
 	}
 	return func() { q.memory.Release(estimatedBytes) }, nil
 }

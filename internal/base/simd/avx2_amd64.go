@@ -15,3 +15,8 @@ func skipTextAVX2(data []byte, index int) int
 //
 //go:noescape
 func markCandidatesAVX2(masks []uint64, text *byte, heads *Heads) bool
+
+// findMemberAVX2 is FindMember, except that it stops without a result once at most vectorSize bytes remain.
+//
+//go:noescape
+func findMemberAVX2(data []byte, index int, set *Set) int

@@ -127,3 +127,49 @@ loop:
 	TESTL DX, DX
 	SETNE ret+40(FP)
 	RET
+
+// highNibbleBits maps the high nibble of an ASCII byte to its bit in a Set.
+DATA highNibbleBits<>+0(SB)/8, $0x8040201008040201
+DATA highNibbleBits<>+8(SB)/8, $0
+GLOBL highNibbleBits<>(SB), RODATA|NOPTR, $16
+
+// func findMemberAVX2(data []byte, index int, set *Set) int
+TEXT ·findMemberAVX2(SB), NOSPLIT, $0-48
+	MOVQ           data_base+0(FP), SI
+	MOVQ           data_len+8(FP), DX
+	MOVQ           index+24(FP), AX
+	MOVQ           set+32(FP), BX
+	VBROADCASTI128 (BX), Y4
+	VBROADCASTI128 highNibbleBits<>(SB), Y5
+	VPXOR          Y6, Y6, Y6
+	SUBQ           $32, DX // An iteration reads 33 bytes.
+
+loop:
+	CMPQ      AX, DX
+	JGE       done
+	VMOVDQU   (SI)(AX*1), Y0
+	VMOVDQU   1(SI)(AX*1), Y1
+	VPCMPEQB  letterU<>(SB), Y1, Y1
+	VPCMPEQB  backslash<>(SB), Y0, Y2
+	VPAND     Y2, Y1, Y1              // A backslash before a u.
+	VPSRLW    $4, Y0, Y2
+	VPAND     lowNibble<>(SB), Y2, Y2
+	VPSHUFB   Y2, Y5, Y2
+	VPSHUFB   Y0, Y4, Y0              // Zero for a byte that is not ASCII.
+	VPAND     Y2, Y0, Y0
+	VPOR      Y1, Y0, Y0
+	VPCMPEQB  Y6, Y0, Y0
+	VPMOVMSKB Y0, BX
+	XORL      $0xFFFFFFFF, BX
+	JNZ       found
+	ADDQ      $32, AX
+	JMP       loop
+
+found:
+	TZCNTL BX, BX
+	ADDQ   BX, AX
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+40(FP)
+	RET

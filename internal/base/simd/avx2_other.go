@@ -7,3 +7,5 @@ const hasAVX2 = false
 func skipTextAVX2([]byte, int) int { panic("AVX2 is not available") }
 
 func markCandidatesAVX2([]uint64, *byte, *Heads) bool { panic("AVX2 is not available") }
+
+func findMemberAVX2([]byte, int, *Set) int { panic("AVX2 is not available") }

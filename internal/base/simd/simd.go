@@ -1,4 +1,4 @@
-// Package simd holds the two loops that read every byte of a scan. Each has a portable definition here and an
+// Package simd holds the loops that read every byte of a scan. Each has a portable definition here and an
 // AVX2 implementation with the same results. journal/decisions/row-parsing.md has the gain of each.
 package simd
 

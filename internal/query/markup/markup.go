@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/base/simd"
 )
 
 var escapedMarkupPattern = regexp.MustCompile(EscapedMarkupExpression)
@@ -22,23 +23,36 @@ func MayOccurInJSON(value []byte) bool {
 	if len(value) == 0 {
 		return false
 	}
-	// The brackets of an array are no markup. The search for one byte is vectorized.
-	content := value[1:max(1, len(value)-1)]
-	for _, character := range []byte("<&[]{}*~`") {
-		if bytes.IndexByte(content, character) >= 0 {
+	content := value[1:max(1, len(value)-1)] // The brackets of an array are no markup.
+	for index := 0; ; index++ {
+		if index = simd.FindMember(content, index, markupBytes); index == len(content) {
+			return false
+		}
+		if mayStartMarkup(content[index:]) {
 			return true
 		}
 	}
-	for _, sequence := range jsonSequences {
-		if bytes.Contains(content, sequence) {
-			return true
-		}
-	}
-	return false
 }
 
-// jsonSequences holds the markup that has none of those bytes, and the escapes with which JSON can spell ASCII punctuation.
-var jsonSequences = [][]byte{[]byte(`''`), []byte(`\":`), []byte(`%(`), []byte(`!`), []byte(`\u00`)}
+// markupBytes holds a byte of every piece of markup.
+var markupBytes = simd.NewSet("<&[]{}*~`'\"%!")
+
+// mayStartMarkup reports whether markup may need the first byte of text, which is in markupBytes or starts a \u escape.
+func mayStartMarkup(text []byte) bool {
+	switch text[0] {
+	case '\\': // JSON can spell ASCII punctuation with an escape.
+		return bytes.HasPrefix(text, []byte(`\u00`)) && len(text) > 4 && text[4] < '8'
+	case '\'':
+		return bytes.HasPrefix(text, []byte(`''`))
+	case '"':
+		return bytes.HasPrefix(text, []byte(`":`))
+	case '%':
+		return bytes.HasPrefix(text, []byte(`%(`))
+	case '!', '&':
+		return len(text) > 1 && text[1] != ' '
+	}
+	return true
+}
 
 // Read returns stored as a person sees it, and the other texts that it may stand for. The first of those is stored itself, unless
 // that equals displayed.Value. hasMarkup is false if stored has no other reading.

@@ -139,6 +139,10 @@ func (c *cappedIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	if batch == nil || !batch.IsLast || c.check.lastRow.ID == "" {
 		return batch, err
 	}
+	// The rows with a key may lie before all replies of this page.
+	if end, _ := batch.Resumer.GetContinuation(batch.RowCount); end.Continuation.Key.Compare(c.check.lastRow.Key) > 0 {
+		c.check.lastRow, c.check.comparesTies = ScannedRow{Key: end.Continuation.Key}, false
+	}
 	c.last = batch
 	c.check.start()
 	return nil, nil

@@ -23,8 +23,9 @@ func deleteTimesOfUnreadSource(t *testing.T, hasOneTime bool) {
 		unread.rows[index].second = 1
 	}
 	node := newModelFederation(t, []*modelSource{other, unread}).node
-	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(1)})
-	request := api.SearchRequest{PageToken: first.NextPageToken}
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(1)}
+	first := requirePage(t, node, removeStartTime(t, node, request))
+	request = api.SearchRequest{PageToken: first.NextPageToken}
 	require.Len(t, requireWalk(t, node, request), 7)
 	unread.update(func() { unread.rows = unread.rows[2:] })
 	require.Contains(t, requireWalk(t, node, request), "001/3")
@@ -49,6 +50,9 @@ func TestRandomOmittedTimesOfAnUnreadSource(t *testing.T) {
 		}
 		node := newModelFederation(t, []*modelSource{other, unread}).node
 		request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1)}
+		if unread.capabilities.NullKeys == source.NullKeysUndeclared {
+			request = removeStartTime(t, node, request)
+		}
 		expected := requireWalk(t, node, request)
 		request.PageSize = new(1)
 		var names []string

@@ -59,6 +59,7 @@ func TestRandomRowsThatExactRangesOmitComeOnceInOneOrder(t *testing.T) {
 		request := api.SearchRequest{Query: pick(random, "*", "tag:odd"), Order: pick(random, allOrders...), PageSize: new(1)}
 		expected := requireWalk(t, node, request)
 		require.Len(t, expected, map[string]int{"*": 120, "tag:odd": 60}[request.Query])
+		requireRowsOrRefusal(t, implyNullKeys(t, node, 2), request, len(expected))
 		var rows []api.Row
 		for request.Query+request.PageToken != "" {
 			request.PageSize = new(pick(random, 2, 7, 200))
@@ -73,7 +74,6 @@ func TestRandomRowsThatExactRangesOmitComeOnceInOneOrder(t *testing.T) {
 	})
 }
 
-// No deletion makes a row without a time lead the source, which TestRowThatExactRangesOmitAfterALeadingOneIsDelivered shows to lose rows.
 func TestRandomDeletionsLoseNoRowThatExactRangesOmit(t *testing.T) {
 	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) {
 		listed := newRandomOmittingSource(random)
@@ -97,11 +97,11 @@ func TestRandomDeletionsLoseNoRowThatExactRangesOmit(t *testing.T) {
 }
 
 func TestRowArrivesBeforeAnUnreadSourceWhoseRangesOmitRows(t *testing.T) {
-	later := newListSource(pushedTimeField)
+	later := newListSource(pushedTimeField).declare(source.NullKeysUndeclared)
 	later.rows = []string{formatTimedRow(101, 101), `{"id":"102"}`, formatTimedRow(103, 103)}
 	node := newListEngine(t, newOmittingSource(query.PushdownExact), later)
 	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(50)})
 	later.update(func() { later.rows = slices.Insert(later.rows, 0, formatTimedRow(100, 100)) })
 	names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	require.Equal(t, "[b/100 b/101 b/103 b/102]", fmt.Sprint(names[10:]))
+	require.Equal(t, "[b/100 b/101 b/102 b/103]", fmt.Sprint(names[10:]))
 }

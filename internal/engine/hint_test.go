@@ -7,21 +7,16 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// testHint holds the parts of an iterator.Continuation.Hint that tests replace.
-type testHint struct {
-	StartKey, EndKey       iterator.Key
-	Cursor                 source.Cursor
-	Skip, Index, SplitDebt int64
-	IsRangeLoose           bool
-}
-
-// setHint replaces the hint of the source at index.
-func setHint(t *testing.T, _ *openedWalk, _ int, _ testHint) {
-	t.Fatal("not ported to the iterators")
+// setHint replaces the hint of the source at index. An addressable source ignores the cursor of hint.
+func setHint(t *testing.T, opened *openedWalk, index int, hint iterator.CursorState) {
+	t.Helper()
+	if stored := &opened.token.State.Sources[index].Continuation; stored.Position != "" {
+		*stored = stored.WithCursor(hint)
+	}
 }
 
 // getHintCursor returns the cursor that the token holds for the source at index.
-func getHintCursor(t *testing.T, _ *openedWalk, _ int) source.Cursor {
-	t.Fatal("not ported to the iterators")
-	return source.Cursor{}
+func getHintCursor(t *testing.T, opened *openedWalk, index int) source.Cursor {
+	t.Helper()
+	return opened.token.State.Sources[index].Continuation.GetCursor().Cursor
 }

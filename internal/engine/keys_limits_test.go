@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -64,7 +63,8 @@ func TestUnreadableTimesAfterEmptyReplies(t *testing.T) {
 	})
 }
 
-// newUnreadableTimeSource returns a seekable source whose rows have the ids and the seconds from 1 to rowCount.
+// newUnreadableTimeSource returns a source with ranges whose rows have the ids and the seconds from 1 to rowCount. If a time
+// is unreadable, no null_keys describes it, and it has none.
 func newUnreadableTimeSource(rowCount int, isUnreadable func(id int) bool) *modelSource {
 	model := &modelSource{capabilities: newListSource(pushedTimeField).capabilities, isUnchanged: map[string]bool{}}
 	model.capabilities.OrdersTiesByID = true
@@ -72,6 +72,9 @@ func newUnreadableTimeSource(rowCount int, isUnreadable func(id int) bool) *mode
 	for id := 1; id <= rowCount; id++ {
 		model.rows = append(model.rows, modelRow{second: id, rank: id, id: id, isMatch: true, hidesTime: isUnreadable(id)})
 		model.isUnchanged[fmt.Sprint(id)] = true
+		if model.rows[id-1].hidesTime {
+			model.capabilities.NullKeys = source.NullKeysUndeclared
+		}
 	}
 	return model
 }
@@ -80,7 +83,6 @@ func formatSecond(second int) string {
 	return baseTime.Add(time.Duration(second) * time.Second).Format(time.RFC3339)
 }
 
-// A row with an unreadable time ties with the row before it, which is a different row in each direction.
 func TestWalkDoesNotTurnAfterAnUnreadableTime(t *testing.T) {
 	node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
 	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)})
@@ -88,17 +90,19 @@ func TestWalkDoesNotTurnAfterAnUnreadableTime(t *testing.T) {
 	second := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})
 	require.Equal(t, []string{"000/4", "000/5"}, listRowNames(second.Rows))
 	require.Empty(t, second.PreviousPageToken)
-	require.Equal(t, api.NoPreviousUnorderedTies, second.NoPreviousReason)
+	require.Equal(t, api.NoPreviousNullKeys, second.NoPreviousReason)
 }
 
-func TestUnreadableTimeAtAStartTimeIsDelivered(t *testing.T) {
+func TestUnreadableTimeAfterAStartTimeIsRefused(t *testing.T) {
 	node := newModelFederation(t, []*modelSource{newUnreadableTimeSource(5, func(id int) bool { return id == 3 })}).node
 	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
 		for second := 1; second <= 5; second++ {
-			page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, StartTime: formatSecond(second)})
-			isAhead := second == 3 || second < 3 == (order == api.OrderOldest)
-			require.Equal(t, isAhead, len(page.UnverifiedSources) > 0, "%s from second %d", order, second)
-			require.Equal(t, isAhead, slices.Contains(listRowNames(page.Rows), "000/3"), "%s from second %d", order, second)
+			request := api.SearchRequest{Query: "*", Order: order, StartTime: formatSecond(second)}
+			requireForwardWalk(t, node, request, 5)
+			if isAhead := second == 3 || second < 3 == (order == api.OrderOldest); isAhead {
+				_, err := search(t, implyNullKeys(t, node, 1), request)
+				require.ErrorContains(t, err, "read_mode: sequential", "%s from second %d", order, second)
+			}
 		}
 	}
 }
@@ -113,7 +117,6 @@ func TestOmittedTimeAtTheStartOfAParallelRange(t *testing.T) {
 	}
 }
 
-// The longest run exceeds what a stream without ranges reads ahead, so it is first taken for the end of the stream.
 func TestLongRunOfOmittedTimesEndsNoWalk(t *testing.T) {
 	for _, runLength := range []int{150, 1300} {
 		for _, pushdown := range []query.Pushdown{query.PushdownExact, query.PushdownInexact, query.PushdownNone} {
@@ -148,7 +151,7 @@ func requireModelOrder(t *testing.T, model *modelSource, order api.Order, pageSi
 	require.Empty(t, selectRows(rows, isMarked))
 }
 
-// TestChangesAroundUnreadableTimes requires that a walk from any time gives every unchanged row, and marks every repeat.
+// TestChangesAroundUnreadableTimes requires that a walk gives every unchanged row, and marks every repeat.
 func TestChangesAroundUnreadableTimes(t *testing.T) {
 	runRandomCases(t, 5, checkUnreadableTimes, 71000529, 71000637, 72009003, 74007896)
 }
@@ -203,14 +206,11 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 	request := api.SearchRequest{Query: matchQuery, Order: pick(random, api.OrderNewest, api.OrderOldest)}
 	if start := 1 + random.IntN(model.secondCount); model.capabilities.Schema[1].Pushdown != query.PushdownNone && start%2 == 0 {
 		request.StartTime = formatSecond(start)
-		maps.DeleteFunc(model.isUnchanged, func(id string, _ bool) bool {
-			second := model.rowsByID[id].second
-			return second != start && second < start == (request.Order == api.OrderOldest)
-		})
-		model.forgetLeadingRows(request.Order)
 	}
+	model.capabilities.NullKeys = source.NullKeysUndeclared
 	t.Logf("%s from %q, %+v", request.Order, request.StartTime, model.capabilities)
-	federation, hasStartTime := newModelFederation(t, []*modelSource{model}), request.StartTime != ""
+	federation := newModelFederation(t, []*modelSource{model})
+	request = removeStartTime(t, federation.node, request)
 	initialRows := slices.Clone(model.rows)
 	var delivered deliveries
 	for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
@@ -229,30 +229,17 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 		}
 	}
 	delivered.requireAll(t, model.listUnchangedMatchIDs())
-	if len(model.hasChangedTies) == 0 && !hasStartTime {
+	if len(model.hasChangedTies) == 0 {
 		require.Empty(t, delivered.markedIDs, "marks without a change")
 	}
 }
 
-// forgetLeadingRows removes from isUnchanged the rows that lead order and are sent without a time. They precede every start time.
-func (s *modelSource) forgetLeadingRows(order api.Order) {
-	rows := slices.Clone(s.rows)
-	if order == api.OrderNewest {
-		slices.Reverse(rows)
-	}
-	for index := 0; s.omitsHiddenTimes && index < len(rows) && (rows[index].hidesTime || rows[index].getTime().IsZero()); index++ {
-		delete(s.isUnchanged, fmt.Sprint(rows[index].id))
-	}
-}
-
-// Rows without a time count as the oldest in a source that has no other row, unless the token has recorded that it had one. A change of
-// direction keeps that record.
 func TestRowsWithoutATimeOfAnUnreadSourceThatLosesAllOthers(t *testing.T) {
 	require.Equal(t, []string{"a/3", "a/4", "b/9"}, listRowNames(resumeAfterDeletingAllTimes(t, 1, false).Rows))
 	require.Equal(t, []string{"a/4", "b/9"}, listRowNames(resumeAfterDeletingAllTimes(t, 2, false).Rows))
 	page := resumeAfterDeletingAllTimes(t, 2, true)
 	require.Equal(t, []string{"a/2", "a/3", "a/4", "b/9"}, listRowNames(page.Rows))
-	require.True(t, page.Rows[3].MayRepeat)
+	require.Empty(t, selectRows(page.Rows, isMarked))
 }
 
 // Each source ends with a row without a time. One loses all its other rows after some pages in either direction.
@@ -272,7 +259,7 @@ func TestRandomSourceThatLosesAllTimesKeepsItsTail(t *testing.T) {
 				created.rows = append(created.rows, formatTimedRow(100+id, lastSecond+id))
 			}
 			created.rows = append(created.rows, `{"id":"999"}`)
-			sources[index] = created
+			sources[index] = created.declare(source.NullKeysLast)
 		}
 		node, changedIndex := newListEngine(t, sources...), random.IntN(len(sources))
 		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: pick(random, "", formatSecond(2)), PageSize: new(pick(random, 1, 2, 5))})
@@ -292,7 +279,7 @@ func resumeAfterDeletingAllTimes(t *testing.T, pageSize int, hasTurned bool) *Pa
 	dense.capabilities.OrdersTiesByID, unread.capabilities.OrdersTiesByID = true, true
 	dense.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3), formatTimedRow(4, 4)}
 	unread.rows = []string{formatTimedRow(8, 8), `{"id":"9"}`}
-	node := newListEngine(t, dense, unread)
+	node := newListEngine(t, dense, unread.declare(source.NullKeysLast))
 	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(2), PageSize: &pageSize})
 	if hasTurned {
 		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
@@ -353,7 +340,7 @@ func TestUnreadableTieThatPassesAnotherOneIsDelivered(t *testing.T) {
 	})
 }
 
-// After a start time, a tie whose time is left out moves to the first row of its source, and passes for a leading row.
+// A tie whose time is left out moves to the first row of its source, and passes for a leading row.
 func TestOmittedTimeAmongReorderedFirstTies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { checkRunsOfHiddenTimes(t, newRandom(94019030)) })
 }
@@ -419,7 +406,8 @@ func swapUnreadableTie(t *testing.T, startTime string, tiedID int, earlierIDs ..
 	model.capabilities.OrdersTiesByID, ties[1].second = false, ties[0].second
 	node := newModelFederation(t, []*modelSource{model}).node
 	var delivered deliveries
-	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: startTime, PageSize: new(tiedID - 1)}, 1)
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: startTime, PageSize: new(tiedID - 1)}
+	request = delivered.readPages(t, node, removeStartTime(t, node, request), 1)
 	model.update(func() { ties[0], ties[1] = ties[1], ties[0]; ties[0].rank = 0 })
 	delivered.readPages(t, node, request, maxTestPages)
 	delivered.requireAll(t, model.listUnchangedMatchIDs())
@@ -447,12 +435,14 @@ func (s withholdingSource) FetchPage(ctx context.Context, request source.PageReq
 }
 
 // newOmittingSource returns a source of 60 rows, of which those with timelessIDs have no time, so that ranges omit them.
+// It then has no null_keys.
 func newOmittingSource(pushdown query.Pushdown, timelessIDs ...int) *listSource {
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pushdown})
 	for id := range 60 {
 		listed.rows = append(listed.rows, formatTimedRow(id, id))
 		if slices.Contains(timelessIDs, id) {
 			listed.rows[id] = fmt.Sprintf(`{"id":"%d","time":null}`, id)
+			listed.declare(source.NullKeysUndeclared)
 		}
 	}
 	return listed
@@ -465,9 +455,11 @@ func walkPastRowsThatRangesOmit(t *testing.T, listed *listSource, order api.Orde
 	delivered.requireAll(t, newRandom(0).Perm(60))
 }
 
-func TestRowsThatExactRangesOmitEndTheirSource(t *testing.T) {
+func TestRowsThatExactRangesOmitAreDeliveredOrRefused(t *testing.T) {
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
 		walkPastRowsThatRangesOmit(t, newOmittingSource(query.PushdownExact, 2, 40), order)
+		node := newListEngine(t, newOmittingSource(query.PushdownExact, 2, 40).declare(source.NullKeysImplied))
+		requireRowsOrRefusal(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)}, 60)
 	}
 }
 
@@ -481,15 +473,11 @@ func TestRowsThatInexactRangesOmitAreDelivered(t *testing.T) {
 	}
 }
 
-// The end of a source that may sort nulls last is read without a range, and opaque cursors lead there through every row.
+// The trailing segment is read without a range, and opaque cursors lead there through every row.
 func TestRowThatARangeHasOmittedIsReported(t *testing.T) {
-	listed := newOmittingSource(query.PushdownInexact, 40)
-	listed.capabilities.MaySortNullsLast = true
-	node := newListEngine(t, listed)
-	page, err := search(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)})
-	for err == nil && page.NextPageToken != "" {
-		page, err = search(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	}
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)}
+	requireForwardWalk(t, newListEngine(t, newOmittingSource(query.PushdownInexact, 40)), request, 60)
+	_, _, err := readUntilRefusal(t, newListEngine(t, newOmittingSource(query.PushdownInexact, 40, 59).declare(source.NullKeysLast)), request)
 	requireSourceFailure(t, err, "a", api.SourceInvalidResponse)
 }
 
@@ -520,20 +508,19 @@ func TestRowThatInexactRangesOmitIsDeliveredOrReported(t *testing.T) {
 	}
 }
 
-func TestRowThatInexactRangesOmitAfterTenRepliesIsReported(t *testing.T) {
-	knownbug.Run(t, "row 40 was lost", func(t *testing.T) {
-		listed := newOmittingSource(query.PushdownInexact, 40)
-		listed.capabilities.MaxPageSize = 3
-		requireOmittedRowIsReported(t, listed, api.OrderOldest, 40)
-	})
+func TestRowThatInexactRangesOmitAfterTenRepliesIsDelivered(t *testing.T) {
+	listed := newOmittingSource(query.PushdownInexact, 40)
+	listed.capabilities.MaxPageSize = 3
+	requireForwardWalk(t, newListEngine(t, listed), api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(5)}, 60)
 }
 
-func TestOmittedTimeAfterAStartTimeOutlivesAllEarlierTimes(t *testing.T) {
+func TestOmittedTimeOfASourceWithRangesOutlivesAllEarlierTimes(t *testing.T) {
 	model := newUnreadableTimeSource(4, func(id int) bool { return id == 3 })
 	model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
 	node := newModelFederation(t, []*modelSource{model}).node
 	var delivered deliveries
-	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(2)}, 1)
+	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(1), PageSize: new(2)}
+	request = delivered.readPages(t, node, removeStartTime(t, node, request), 1)
 	model.update(func() { model.rows = model.rows[2:] })
 	delivered.readPages(t, node, request, maxTestPages)
 	delivered.requireAll(t, []int{3, 4})

@@ -92,11 +92,17 @@ func checkIrregularKeys(t *testing.T, seed uint64) {
 		}
 	}
 	t.Logf("kind %d, %+v", kind, capabilities)
+	if field.Type == query.Time && kind < 2 {
+		requireSourceOrder(t, listed.declare([]source.NullKeys{source.NullKeysLast, source.NullKeysFirst}[kind]), request)
+	}
+	if field.Type == query.Time && kind < 4 {
+		listed.declare(source.NullKeysUndeclared)
+	}
 	requireSourceOrder(t, listed, request)
 }
 
 func TestRowsWithoutATimeOutliveAllOthers(t *testing.T) {
-	listed := newListSource(pushedTimeField)
+	listed := newListSource(pushedTimeField).declare(source.NullKeysLast)
 	listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3), `{"id":"4"}`, `{"id":"5"}`}
 	node := newListEngine(t, listed)
 	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
@@ -104,23 +110,23 @@ func TestRowsWithoutATimeOutliveAllOthers(t *testing.T) {
 	require.Equal(t, []string{"a/4", "a/5"}, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken}))
 }
 
-func TestRowWithoutATimeThatReplacesAllOthersIsLate(t *testing.T) {
+func TestRowWithoutATimeThatReplacesAllOthersIsDelivered(t *testing.T) {
 	for _, field := range []query.Field{pushedTimeField, {Name: source.TimeField, Type: query.Time}} {
-		listed := newListSource(field)
-		listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
-		node := newListEngine(t, listed)
-		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
-		listed.update(func() { listed.rows = []string{`{"id":"4"}`} })
-		rows := requireRows(t, node, api.SearchRequest{PageToken: first.NextPageToken})
-		require.Equal(t, []string{"a/4"}, listRowNames(rows))
-		require.True(t, rows[0].Late)
+		for _, nullKeys := range []source.NullKeys{source.NullKeysLast, source.NullKeysUndeclared} {
+			listed := newListSource(field).declare(nullKeys)
+			listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
+			node := newListEngine(t, listed)
+			first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
+			listed.update(func() { listed.rows = []string{`{"id":"4"}`} })
+			require.Equal(t, []string{"a/4"}, listRowNames(requireRows(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
+		}
 	}
 }
 
 // TestReplayThatShiftsOntoRowsWithoutATimeLosesNone deletes rows before the hidden offset that a recovering page has stored.
 func TestReplayThatShiftsOntoRowsWithoutATimeLosesNone(t *testing.T) {
 	const timedCount, rowCount = 60, 75
-	listed := newListSource(pushedTimeField)
+	listed := newListSource(pushedTimeField).declare(source.NullKeysLast)
 	listed.capabilities.MaxPageSize, listed.capabilities.ConjunctionsOnly = 3, true
 	for id := range rowCount {
 		listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, id))
@@ -144,6 +150,7 @@ func TestReplayThatShiftsOntoRowsWithoutATimeLosesNone(t *testing.T) {
 func TestUnreadableTimesThatTheSourceSelectsBy(t *testing.T) {
 	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
 		model := newModelSource(random, 200, true)
+		model.capabilities.NullKeys = source.NullKeysUndeclared
 		for index := range model.rows {
 			model.rows[index].hidesTime = random.IntN(10) == 0
 		}
@@ -163,7 +170,7 @@ func TestRowsWithoutATimeComeOnceWhileOffsetsShift(t *testing.T) {
 func walkShiftingRowsWithoutATime(t *testing.T, random *rand.Rand) {
 	field := pushedTimeField
 	field.Pushdown = pick(random, query.PushdownExact, query.PushdownInexact, query.PushdownNone)
-	listed := newListSource(field)
+	listed := newListSource(field).declare(source.NullKeysFirst)
 	capabilities := &listed.capabilities
 	capabilities.OrdersTiesByID = true
 	capabilities.CursorType = pick(random, source.CursorOpaque, source.CursorOffset, source.CursorPageNumber)
@@ -249,7 +256,7 @@ func walkShiftingRowsWithoutATime(t *testing.T, random *rand.Rand) {
 func TestRowWithoutATimeLeadsItsSourceAfterAnArrival(t *testing.T) {
 	dense, unread := newListSource(pushedTimeField), newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
 	dense.rows, unread.rows = []string{formatTimedRow(1, 5), formatTimedRow(2, 6)}, []string{`{"id":"9"}`}
-	node := newListEngine(t, dense, unread)
+	node := newListEngine(t, dense, unread.declare(source.NullKeysUndeclared))
 	var delivered deliveries
 	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}, 1)
 	unread.update(func() { unread.rows = slices.Insert(unread.rows, 0, formatTimedRow(8, 1)) })

@@ -24,7 +24,7 @@ func TestLeadingRowsWithoutATimeDoNotEndAWalkFromAStartTime(t *testing.T) {
 					model.rows[index].second = 1 + index/2 // modelCursorFormat has three digits for it.
 				}
 				model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
-				model.capabilities.CursorType, model.capabilities.MaySortNullsLast = cursorType, true
+				model.capabilities.CursorType, model.capabilities.NullKeys = cursorType, source.NullKeysFirst
 				node := newModelFederation(t, []*modelSource{model}).node
 				rows := requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(0)})
 				require.Equal(t, []string{fmt.Sprint("000/", leadLength+1), fmt.Sprint("000/", leadLength+2)}, listRowNames(rows))
@@ -99,6 +99,8 @@ func TestPreviousPageOfUnchangedFixedPagesWithALeadIsNotRefused(t *testing.T) {
 				other := newListSource(pushedTimeField)
 				other.capabilities.OrdersTiesByID, other.rows = true, slices.Concat(timeless[:min(otherCount, timelessCount)], timed[:otherCount])
 				node := newEngineOf(t, []*Source{newEngineSource("a", other, false), newEngineSource("b", emptyLastPageSource{fixed}, false)}, 512<<20)
+				requireForwardWalk(t, redeclare(t, node, 1, source.NullKeysUndeclared, false), api.SearchRequest{Query: "*", Order: api.OrderOldest}, len(other.rows)+len(fixed.rows))
+				fixed.newest.update(func() { fixed.newest.rows = fixed.rows }) // Previous requires that one order is the reverse of the other.
 				for _, pageSize := range []int{1, 3, 18, 51} {
 					page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
 					for page.NextPageToken != "" {

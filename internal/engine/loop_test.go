@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
@@ -192,7 +193,7 @@ func bookmarkAfterTurns(t *testing.T, node *Engine, rowCount, sourceCount int) a
 func replaceCursor(t *testing.T, node *Engine, bookmark api.SearchRequest, first *testSource, index int, skip int64) api.SearchRequest {
 	t.Helper()
 	opened := requireOpened(t, node, bookmark)
-	setHint(t, opened, 0, testHint{Cursor: first.encodeCursor(testStream{rows: first.rows}, index, 0), Skip: skip})
+	setHint(t, opened, 0, iterator.CursorState{Cursor: first.encodeCursor(testStream{rows: first.rows}, index, 0), Skip: skip})
 	text, err := opened.seal(opened.token.State)
 	require.NoError(t, err)
 	return api.SearchRequest{PageToken: text}

@@ -26,7 +26,7 @@ func (s fixedNullsSource) FetchPage(ctx context.Context, request source.PageRequ
 	return s.listSource.FetchPage(ctx, request, yield)
 }
 
-// runWithFixedNulls runs check for sources of 12 rows without a time and 18 with one.
+// runWithFixedNulls runs check for sources without null_keys that have 12 rows without a time and 18 with one.
 func runWithFixedNulls(t *testing.T, areNullsFirst bool, check func(t *testing.T, node *Engine, request api.SearchRequest)) {
 	t.Helper()
 	var timeless, timed []string
@@ -42,7 +42,7 @@ func runWithFixedNulls(t *testing.T, areNullsFirst bool, check func(t *testing.T
 			for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
 				runOnFakeClock(t, fmt.Sprintf("pushdown %s, cursor type %d, %s", pushdown, cursorType, order), func(t *testing.T) {
 					field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: pushdown}
-					fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
+					fixed := fixedNullsSource{listSource: newListSource(field).declare(source.NullKeysUndeclared), newest: newListSource(field)}
 					fixed.rows, fixed.newest.rows = slices.Concat(timed, timeless), slices.Concat(timeless, timed)
 					if areNullsFirst {
 						fixed.rows, fixed.newest.rows = fixed.newest.rows, fixed.rows
@@ -70,29 +70,26 @@ func listRowsBefore(t *testing.T, node *Engine, page *Page) []string {
 	return names
 }
 
-func TestRowsWithoutATimeThatLeadBothOrdersPrecedeAStartTime(t *testing.T) {
+// requireFixedNullsAreDelivered walks the source of node without null_keys, and as a native entry if that implies them.
+func requireFixedNullsAreDelivered(t *testing.T, node *Engine, request api.SearchRequest) {
+	t.Helper()
+	requireForwardWalk(t, node, request, 30)
+	if request.StartTime = ""; node.sources[0].capabilities.Schema[0].Pushdown == query.PushdownExact {
+		requireRowsOrRefusal(t, implyNullKeys(t, node, 1), request, 30)
+	}
+}
+
+func TestRowsWithoutATimeThatLeadBothOrdersAreDelivered(t *testing.T) {
 	runWithFixedNulls(t, true, func(t *testing.T, node *Engine, request api.SearchRequest) {
-		expected := requireWalk(t, node, request)
-		require.Len(t, expected, 30)
 		request.StartTime = formatSecond(20)
-		require.Equal(t, expected, append(listRowsBefore(t, node, requirePage(t, node, request)), requireWalk(t, node, request)...))
+		requireFixedNullsAreDelivered(t, node, request)
+		request.PageSize = new(2)
+		requireFixedNullsAreDelivered(t, node, request)
 	})
 }
 
-func TestPreviousPagesEndAtRowsWithoutATimeThatEndBothOrders(t *testing.T) {
-	runWithFixedNulls(t, false, func(t *testing.T, node *Engine, request api.SearchRequest) {
-		names := []string{}
-		for request.Query+request.PageToken != "" {
-			page := requirePage(t, node, request)
-			if len(names)+len(page.Rows) <= 18 {
-				require.Equal(t, names, listRowsBefore(t, node, page))
-			} else {
-				require.Equal(t, api.NoPreviousUnorderedTies, page.NoPreviousReason)
-			}
-			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
-		}
-		require.Len(t, names, 30)
-	})
+func TestRowsWithoutATimeThatEndBothOrdersAreDelivered(t *testing.T) {
+	runWithFixedNulls(t, false, requireFixedNullsAreDelivered)
 }
 
 func TestWalkTurnsAtTheLeastAndTheGreatestTime(t *testing.T) {
@@ -133,18 +130,17 @@ func (s rangeIgnoringSource) FetchPage(ctx context.Context, request source.PageR
 	return s.Connector.FetchPage(ctx, request, yield)
 }
 
-func TestRowsThatEndBothOrdersDoNotPrecedeTheFirstPage(t *testing.T) {
+func TestRowsThatEndBothOrdersOfIgnoredRangesComeOnce(t *testing.T) {
 	field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact}
-	fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
+	fixed := fixedNullsSource{listSource: newListSource(field).declare(source.NullKeysUndeclared), newest: newListSource(field)}
 	fixed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), `{"id":"3"}`}
 	fixed.newest.rows = slices.Concat(fixed.rows[2:], fixed.rows[:2])
 	fixed.capabilities.MaySortNullsLast, fixed.capabilities.OrdersTiesByID = true, true
 	node := newEngineOf(t, []*Source{newEngineSource("a", rangeIgnoringSource{fixed}, false)}, 512<<20)
-	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)})
-	require.Equal(t, []string{"a/1"}, listRowsBefore(t, node, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
+	requireForwardWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1)}, 3)
 }
 
-func TestTurnAmongAnotherSourcesRowsWithoutATime(t *testing.T) {
+func TestFixedNullsBesideAnotherSourcesRowsWithoutATime(t *testing.T) {
 	for _, areNullsFirst := range []bool{false, true} {
 		fixed, other := fixedNullsSource{listSource: newListSource(pushedTimeField), newest: newListSource(pushedTimeField)}, newListSource(pushedTimeField)
 		fixed.rows, fixed.newest.rows = []string{formatTimedRow(1, 1), `{"id":"2"}`}, []string{`{"id":"2"}`, formatTimedRow(1, 1)}
@@ -153,47 +149,34 @@ func TestTurnAmongAnotherSourcesRowsWithoutATime(t *testing.T) {
 		}
 		other.rows = []string{`{"id":"3"}`, `{"id":"4"}`, `{"id":"5"}`, formatTimedRow(6, 6)}
 		fixed.capabilities.MaySortNullsLast, fixed.capabilities.OrdersTiesByID, other.capabilities.OrdersTiesByID = true, true, true
-		node, names := newEngineOf(t, []*Source{newEngineSource("a", fixed, false), newEngineSource("b", other, false)}, 512<<20), []string{}
-		for request := (api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}); !slices.Contains(names, "b/3"); {
-			page := requirePage(t, node, request)
-			require.Equal(t, names, listRowsBefore(t, node, page))
-			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
-		}
+		node := newEngineOf(t, []*Source{newEngineSource("a", fixed, false), newEngineSource("b", other, false)}, 512<<20)
+		request := api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}
+		requireForwardWalk(t, redeclare(t, node, 0, source.NullKeysUndeclared, false), request, 6)
+		requireRowsOrRefusal(t, implyNullKeys(t, node, 2), request, 6)
 	}
-}
-
-func TestPreviousPagesInsideRowsThatLeadBothOrders(t *testing.T) {
-	runWithFixedNulls(t, true, func(t *testing.T, node *Engine, request api.SearchRequest) {
-		request.PageSize = new(2)
-		for names := []string{}; request.Query+request.PageToken != ""; {
-			page := requirePage(t, node, request)
-			require.Equal(t, names, listRowsBefore(t, node, page))
-			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
-		}
-	})
 }
 
 func TestRangeThatHoldsOnlyRowsWithoutATimeRepeatsNone(t *testing.T) {
 	model := newUnreadableTimeSource(5, func(id int) bool { return id > 3 })
 	model.omitsHiddenTimes, model.capabilities.Schema[0].Pushdown = true, query.PushdownInexact
+	model.capabilities.NullKeys = source.NullKeysLast
 	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(4)}
 	require.Equal(t, []string{"000/4", "000/5"}, requireWalk(t, newModelFederation(t, []*modelSource{model}).node, request))
 }
 
-// The backward walk passes row 1, which has an unreadable time and ties with its neighbor against the order of ids.
-func TestUnreadableTimeAfterThePageDoesNotChangeThePreviousPage(t *testing.T) {
+// Row 1 has an unreadable time, and follows its neighbor against the order of ids.
+func TestUnreadableTimeAfterALongLeadComesOnce(t *testing.T) {
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
 	listed.capabilities.OrdersTiesByID, listed.capabilities.MaxPageSize = true, 10
 	for id := 100; id < 200; id++ {
 		listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, id))
 	}
 	listed.rows = append(listed.rows, formatTimedRow(2, 1), `{"id":"1","time":"n/a"}`, formatTimedRow(0, 2))
-	node := newListEngine(t, listed)
-	first := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(15)})
-	require.Equal(t, listRowNames(first.Rows), listRowsBefore(t, node, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})))
+	node := newListEngine(t, listed.declare(source.NullKeysUndeclared))
+	requireForwardWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(15)}, 103)
 }
 
-func TestPreviousPageInsideOverAThousandRowsThatLeadBothOrders(t *testing.T) {
+func TestOverAThousandRowsThatLeadBothOrdersAreDelivered(t *testing.T) {
 	field := query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact}
 	fixed := fixedNullsSource{listSource: newListSource(field), newest: newListSource(field)}
 	var timeless []string
@@ -205,12 +188,7 @@ func TestPreviousPageInsideOverAThousandRowsThatLeadBothOrders(t *testing.T) {
 	fixed.capabilities.MaySortNullsLast, fixed.capabilities.OrdersTiesByID = true, true
 	node := newEngineOf(t, []*Source{newEngineSource("a", fixed, false)}, 512<<20)
 	for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
-		first := requirePage(t, node, api.SearchRequest{Query: "*", Order: order})
-		previous := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken})
-		previous = requirePage(t, node, api.SearchRequest{PageToken: previous.PreviousPageToken})
-		for previous.StopReason == api.StopRecovering {
-			previous = requirePage(t, node, api.SearchRequest{PageToken: previous.NextPageToken})
-		}
-		require.Equal(t, listRowNames(first.Rows), listRowNames(previous.Rows), order)
+		requireForwardWalk(t, redeclare(t, node, 0, source.NullKeysUndeclared, false), api.SearchRequest{Query: "*", Order: order}, 1202)
+		requireRowsOrRefusal(t, implyNullKeys(t, node, 1), api.SearchRequest{Query: "*", Order: order}, 1202)
 	}
 }

@@ -78,7 +78,7 @@ func TestFullTokenKeepsTheTailOfASourceThatLosesAllTimes(t *testing.T) {
 	dense, unread := newListSource(pushedTimeField), newListSource(pushedTimeField)
 	dense.capabilities.OrdersTiesByID, unread.capabilities.OrdersTiesByID = true, true
 	dense.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
-	node := newListEngine(t, dense, unread)
+	node := newListEngine(t, dense, unread.declare(source.NullKeysLast))
 	startWalk := func(termBytes int) (*Page, error) {
 		unread.update(func() { unread.rows = []string{formatTimedRow(8, 8), `{"id":"9"}`} })
 		return search(t, node, api.SearchRequest{Query: fmt.Sprintf("NOT id:a%x", term[:termBytes]), Order: api.OrderOldest, StartTime: formatSecond(2), PageSize: new(1)})

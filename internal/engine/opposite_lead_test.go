@@ -31,12 +31,15 @@ func checkRowsWithoutATimeAtBothEnds(t *testing.T, order api.Order) {
 				require.Len(t, requireWalk(t, node, request), 60, "delivered rows")
 				delivered.readPages(t, node, request, maxTestPages)
 				delivered.requireAll(t, newRandom(0).Perm(60))
+				if pushdown == query.PushdownExact {
+					requireRowsOrRefusal(t, implyNullKeys(t, node, 1), request, 60)
+				}
 			}
 		}
 	}
 }
 
-func TestLeadingRowIsMarkedAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
+func TestLeadingRowDoesNotRepeatAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
 	listed.capabilities.MaySortNullsLast, listed.capabilities.OrdersTiesByID, listed.capabilities.CursorType = true, true, source.CursorOffset
 	listed.rows = []string{`{"id":"1"}`, formatTimedRow(2, 2), formatTimedRow(3, 2), formatTimedRow(4, 2)}
@@ -46,8 +49,7 @@ func TestLeadingRowIsMarkedAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
 	require.Equal(t, []string{"a/1"}, listRowNames(page.Rows))
 	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	listed.update(func() { listed.rows = listed.rows[:1] })
-	rows := requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat")
+	require.Empty(t, requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}))
 }
 
 // prefixedCursorSource starts each of its cursors with prefix.
@@ -78,7 +80,13 @@ func TestRowsWithoutATimeAtBothEndsAreDeliveredWithoutStoredCursors(t *testing.T
 				listed.capabilities.MaxPageSize, listed.capabilities.MaxCursorBytes, listed.capabilities.MaxTimeCursorBytes = 7, 1000, 1000
 				sources = append(sources, newEngineSource(fmt.Sprint("s", index), prefixedCursorSource{listed, string(prefix)}, false))
 			}
-			names := requireWalk(t, newEngineOf(t, sources, 512<<20), api.SearchRequest{Query: "*", Order: order, PageSize: new(20)})
+			node, request := newEngineOf(t, sources, 512<<20), api.SearchRequest{Query: "*", Order: order, PageSize: new(20)}
+			if order != api.OrderInterleave { // The token has no space for their cursors.
+				_, err := search(t, node, request)
+				require.ErrorContains(t, err, "null_keys")
+				continue
+			}
+			names := requireWalk(t, node, request)
 			require.Len(t, names, 8*60, "rows in %s", order)
 			slices.Sort(names)
 			require.Len(t, slices.Compact(names), 8*60, "distinct rows in %s", order)
@@ -99,8 +107,7 @@ func TestRowsThatExactRangesOmitKeepTheirOrderAtEveryPageSize(t *testing.T) {
 	require.Equal(t, walks[0], walks[1], "rows at page sizes 1 and 100")
 }
 
-func TestRowsWithoutATimeAtBothEndsFollowAStartTimeWithInexactRanges(t *testing.T) {
+func TestRowsWithoutATimeAtBothEndsRefuseAStartTime(t *testing.T) {
 	node := newListEngine(t, newOmittingSource(query.PushdownInexact, 0, 1, 2, 58, 59))
-	names := listRowNames(requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(56), PageSize: new(1)}))
-	require.Equal(t, []string{"a/56", "a/57", "a/58", "a/59"}, names)
+	requireForwardWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(56), PageSize: new(1)}, 60)
 }

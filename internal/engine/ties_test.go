@@ -246,10 +246,12 @@ func (s *tiedSource) scrambleHints(t *testing.T, node *Engine, random *rand.Rand
 		keyTime := baseTime.Add(time.Duration(random.IntN(s.secondCount)) * time.Second)
 		return pick(random, iterator.FirstKey, iterator.NewTimeKey(keyTime, opened.token.Plan.Order == api.OrderNewest))
 	}
-	setHint(t, opened, 0, testHint{
-		StartKey: drawKey(), EndKey: drawKey(), Cursor: drawCursor(), Skip: 1 + random.Int64N(30), Index: random.Int64N(100),
-		IsRangeLoose: random.IntN(8) == 0, SplitDebt: random.Int64N(4),
-	})
+	hint := iterator.CursorState{StartKey: drawKey(), EndKey: drawKey(), Cursor: drawCursor(), Skip: 1 + random.Int64N(30)}
+	if index := random.Int64N(100); s.capabilities.CursorType != source.CursorOpaque {
+		hint.Cursor, hint.Skip = source.Cursor{}, hint.Skip+index
+	}
+	setHint(t, opened, 0, hint)
+	_, _ = random.IntN(8), random.Int64N(4) // The known seeds depend on these draws.
 	current.Spacing = float64(random.Int64N(1 << random.IntN(30)))
 	scrambled, err := opened.seal(opened.token.State)
 	require.NoError(t, err)

@@ -9,17 +9,17 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const timelessRow = `{"id":"99"}`
 
-// newRESTLikeSource returns a source with rows and the capabilities of a REST entry without a preset.
+// newRESTLikeSource returns a source with rows and the capabilities of a REST entry without a preset, whose rows without a
+// time sort last.
 func newRESTLikeSource(rows ...string) *listSource {
 	listed := newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
 	listed.capabilities.MaySortNullsLast, listed.capabilities.OrdersTiesByID, listed.capabilities.ConjunctionsOnly = true, true, true
 	listed.capabilities.CursorType, listed.rows = source.CursorOffset, rows
-	return listed
+	return listed.declare(source.NullKeysLast)
 }
 
 // newEngineBesideTimedRows returns a node with first as the source "a", and a source "b" with rows at the seconds 2, 4, 6 and 8.
@@ -29,7 +29,7 @@ func newEngineBesideTimedRows(t *testing.T, first *listSource) *Engine {
 }
 
 func TestUnchangedSourceWithoutTimesIsUnmarkedAfterAStartTime(t *testing.T) {
-	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
+	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow).declare(source.NullKeysFirst))
 	for _, pageSize := range []int{1, 2, 50} {
 		rows := requireRows(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, StartTime: formatSecond(5), PageSize: &pageSize})
 		require.Equal(t, []string{"b/4", "b/2", "a/99"}, listRowNames(rows))
@@ -47,26 +47,28 @@ func turnAtSecondPage(t *testing.T, node *Engine, startTime string) api.SearchRe
 }
 
 func TestUnchangedSourceWithoutTimesIsUnmarkedAfterATurn(t *testing.T) {
-	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow))
+	node := newEngineBesideTimedRows(t, newRESTLikeSource(timelessRow).declare(source.NullKeysFirst))
 	rows := requireRows(t, node, turnAtSecondPage(t, node, ""))
 	require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99"}, listRowNames(rows))
 	require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat")
 }
 
-// walkAfterFirstTime turns in a source of three rows without a time, gives it a row that they precede in "newest", and walks on.
-func walkAfterFirstTime(t *testing.T, cursorType source.CursorType, startTime string) []string {
+// walkAfterFirstTime turns in a source of three rows without a time, gives it a row that they precede in "newest", and
+// returns the rows on both sides of the turn.
+func walkAfterFirstTime(t *testing.T, cursorType source.CursorType) []api.Row {
 	t.Helper()
 	listed := newRESTLikeSource(`{"id":"97"}`, `{"id":"98"}`, timelessRow)
 	listed.capabilities.CursorType, listed.capabilities.MaxPageSize = cursorType, 2
 	node := newEngineBesideTimedRows(t, listed)
-	request := turnAtSecondPage(t, node, startTime)
+	request := turnAtSecondPage(t, node, "")
 	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(1, 9)) })
-	return requireWalk(t, node, request)
+	return readAround(t, node, request)
 }
 
 func TestTurnKeepsTheRowsOfASourceThatGainsItsFirstTime(t *testing.T) {
 	for _, cursorType := range []source.CursorType{source.CursorOffset, source.CursorOpaque} {
-		require.Equal(t, []string{"b/6", "b/4", "b/2", "a/99", "a/98", "a/97"}, walkAfterFirstTime(t, cursorType, ""))
+		expected := []string{"a/99", "a/98", "a/97", "a/1", "b/8", "b/6", "b/4", "b/2"}
+		require.Equal(t, expected, listRowNames(walkAfterFirstTime(t, cursorType)))
 	}
 }
 
@@ -85,9 +87,8 @@ func turnAndDeleteAllTimes(t *testing.T, startSecond, previousCount int) []api.R
 	return slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.Source != "a" })
 }
 
-func TestLeadingRowOfNewestIsMarkedAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
-	rows := turnAndDeleteAllTimes(t, 7, 2)
-	require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat")
+func TestLeadingRowOfNewestDoesNotRepeatAfterATurnAndTheDeletionOfAllTimes(t *testing.T) {
+	require.Empty(t, turnAndDeleteAllTimes(t, 7, 2))
 }
 
 func TestTurnKeepsTheTailOfASourceThatHasLostAllTimes(t *testing.T) {
@@ -105,18 +106,16 @@ func TestTurnKeepsTheTailOfASourceThatHasLostAllTimes(t *testing.T) {
 	}
 }
 
-func TestTurnAmongLateRowsWithoutATimeKeepsTheOthers(t *testing.T) {
+func TestTurnAmongRowsWithoutATimeKeepsTheOthers(t *testing.T) {
 	listed := newRESTLikeSource(`{"id":"97"}`, `{"id":"98"}`, timelessRow)
 	node := newEngineBesideTimedRows(t, listed)
 	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)})
 	listed.update(func() { listed.rows = slices.Insert(listed.rows, 0, formatTimedRow(1, 9)) })
-	for range 5 {
-		page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	}
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	require.Equal(t, []string{"a/98"}, listRowNames(page.Rows))
 	page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
 	names := requireWalk(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-	knownbug.Run(t, "delivered rows", func(t *testing.T) { require.Contains(t, names, "a/97", "delivered rows") })
+	require.Equal(t, []string{"a/98", "a/97", "a/1", "b/8", "b/6", "b/4", "b/2"}, names)
 }
 
 // turnBetweenTwoChanges reads two pages of order, replaces the rows of listed by interimRows, and goes back to its row without a
@@ -127,15 +126,13 @@ func turnBetweenTwoChanges(t *testing.T, order api.Order, listed *listSource, in
 	page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(1)})
 	page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
 	listed.update(func() { listed.rows = interimRows })
-	for range 2 {
-		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
-	}
+	page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
 	require.Equal(t, []string{"a/99"}, listRowNames(page.Rows))
 	listed.update(func() { listed.rows = originalRows })
 	return slices.DeleteFunc(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken}), func(row api.Row) bool { return row.ID != "99" })
 }
 
-func TestRowWithoutATimeIsMarkedAfterItsSourceGainsAndLosesATime(t *testing.T) {
+func TestRowWithoutATimeDoesNotRepeatAfterItsSourceGainsAndLosesATime(t *testing.T) {
 	rows := turnBetweenTwoChanges(t, api.OrderNewest, newRESTLikeSource(timelessRow), formatTimedRow(1, 3), timelessRow)
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) { require.Len(t, selectRows(rows, isMarked), len(rows), "rows with may_repeat") })
+	require.Empty(t, rows)
 }

@@ -52,12 +52,11 @@ func TestNativeSourceWithNullsLastInBothOrdersLosesNoRow(t *testing.T) {
 	}
 }
 
-func TestUndeclaredTailFollowsAStartTime(t *testing.T) {
+func TestUndeclaredTailRefusesAStartTime(t *testing.T) {
 	for _, cursorType := range undeclaredTailCursorTypes {
 		node := newUndeclaredTailEngine(t, newUndeclaredTailSource(cursorType, 7, 2))
-		for second, expected := range map[int][]string{56: {"a/56", "a/57", "a/58", "a/59"}, 70: {"a/58", "a/59"}} {
-			request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(second), PageSize: new(1)}
-			require.Equal(t, expected, requireWalk(t, node, request), "rows from second %d", second)
+		for _, second := range []int{56, 70} {
+			requireForwardWalk(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(second), PageSize: new(1)}, 60)
 		}
 	}
 }
@@ -135,7 +134,7 @@ func TestSourceThatRejectsHighOffsetsIsReadToItsEnd(t *testing.T) {
 	}
 	for name, failure := range failures {
 		runOnFakeClock(t, name, func(t *testing.T) {
-			node := newOffsetLimitedEngine(t, 0, failure, math.MaxInt64)
+			node := redeclare(t, newOffsetLimitedEngine(t, 0, failure, math.MaxInt64), 0, source.NullKeysNone, false)
 			for _, order := range allOrders {
 				page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)})
 				rows := slices.Clone(page.Rows)
@@ -146,7 +145,6 @@ func TestSourceThatRejectsHighOffsetsIsReadToItsEnd(t *testing.T) {
 				require.Len(t, rows, 60, "rows in %s", order)
 				require.Len(t, slices.Compact(slices.Sorted(slices.Values(listRowNames(rows)))), 60, "distinct rows in %s", order)
 				require.Empty(t, selectRows(rows, isMarked), "rows with may_repeat in %s", order)
-				require.Equal(t, []string{"a"}, page.UnverifiedSources, "unverified sources of the last page in %s", order)
 			}
 			request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(58)}
 			require.Equal(t, []string{"a/58", "a/59"}, requireWalk(t, node, request))
@@ -156,21 +154,21 @@ func TestSourceThatRejectsHighOffsetsIsReadToItsEnd(t *testing.T) {
 
 func TestUndeclaredTailBeyondAnOffsetLimitIsReported(t *testing.T) {
 	node := newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), math.MaxInt64)
-	for _, pageSize := range []int{1, 2, 5, 29} { // The 58 rows with a time end with a page, or inside one.
-		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
-		for page.NextPageToken != "" {
-			page = requirePage(t, node, api.SearchRequest{PageToken: page.NextPageToken})
-		}
-		require.Equal(t, []string{"a"}, page.UnverifiedSources, "unverified sources of the last page of size %d", pageSize)
-		reopened := requirePage(t, node, api.SearchRequest{PageToken: page.PageToken})
-		require.Equal(t, page.UnverifiedSources, reopened.UnverifiedSources, "unverified sources of the bookmark of size %d", pageSize)
+	for _, pageSize := range []int{1, 2, 5, 29} {
+		rows, _, err := readUntilRefusal(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: &pageSize})
+		require.ErrorContains(t, err, `source "a"`, "page size %d", pageSize)
+		requireUnmarkedRowsOnce(t, rows, len(rows))
 	}
 }
 
 func TestSingleFailureOfAHighOffsetHidesNoUndeclaredTail(t *testing.T) {
 	node := newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), 1)
 	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, StartTime: formatSecond(57)}
-	require.Equal(t, []string{"a/57", "a/58", "a/59"}, requireWalk(t, node, request))
+	rows, refused, _ := readUntilRefusal(t, node, removeStartTime(t, node, request))
+	if refused.Query+refused.PageToken != "" {
+		rows = append(rows, requireRows(t, node, refused)...)
+	}
+	requireUnmarkedRowsOnce(t, rows, 60)
 }
 
 // offsetTruncatedSource answers each request beyond offset 30 with an empty last reply.

@@ -139,8 +139,5 @@ func newKeyedIterator(contract *Contract, start Start) (Iterator, error) {
 	if first.rules.segment != segmentUndeclared {
 		return newRangeIterator(first, start)
 	}
-	if hint := decodeStoredHint(start.Continuation.Hint, first.key); hint != nil && hint.from != (selection{}) {
-		start.Continuation.Hint = "" // The source has lost its ranges.
-	}
 	return newCursorIterator(contract, start)
 }

@@ -30,6 +30,9 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 	// A row that an edit has moved can start the reply too, which only a proof with keys notices.
 	canTrustShift := r.hint.stage != stageNone || r.proof.canCompareRows()
 	advances := sharedIndex >= 0 && (findHash(rows, later[len(later)-1].Hash) < 0 || !read.reply.NextCursor.Valid)
+	if advances && sharedIndex == 0 && r.contract.HasKey && !r.proof.hasStableOrder() {
+		return r.retry() // Unread ties may have moved before all rows of the buffer, which would leave no sign of them.
+	}
 	if advances && canTrustShift {
 		return r.joinReply(read, sharedIndex)
 	}

@@ -23,9 +23,9 @@ type Gateway struct {
 	MemoryLimit ByteSize      `yaml:"memory_limit"`
 	// MemoryLimitWarning is as in Config.
 	MemoryLimitWarning string `yaml:"-"`
-	// SourceTimeout bounds all the source requests of one reply.
+	// SourceTimeout bounds the silence of a source.
 	SourceTimeout time.Duration `yaml:"source_timeout"`
-	// MaxScanRequests is the number of source requests after which a reply ends, however few rows it holds.
+	// MaxScanRequests is the number of consecutive source requests that count as one round trip toward the limits of a page.
 	MaxScanRequests int `yaml:"max_scan_requests"`
 	// Sources is sorted by name.
 	Sources []Source `yaml:"-"`

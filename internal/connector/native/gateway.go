@@ -140,7 +140,7 @@ func (c *gatewayConnector) Close() error {
 }
 
 func (c *gatewayConnector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	return c.member.FetchPage(ctx, request, yield)
+	return site.FetchPage(ctx, c, request, yield)
 }
 
 func (c *gatewayConnector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {

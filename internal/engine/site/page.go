@@ -3,10 +3,12 @@ package site
 import (
 	"context"
 	"encoding/base64"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -27,8 +29,10 @@ func (c pageCursor) encode() []byte {
 }
 
 // FetchPage serves source.Connector.FetchPage by a request of its own, for probes and checks. It yields only the rows that
-// pass request.Filter, each with a cursor, whatever cursors the source has. It does not send m.Overlay.
-func (m *Member) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+// pass request.Filter, each with a cursor, whatever cursors the source has. It does not send the Overlay of connector.
+func FetchPage(
+	ctx context.Context, connector source.Connector, request source.PageRequest, yield func(*source.Row) error,
+) (source.Cursor, error) {
 	var cursor pageCursor
 	if request.Cursor.Valid {
 		encoded, _ := base64.RawURLEncoding.DecodeString(request.Cursor.Value)
@@ -38,7 +42,7 @@ func (m *Member) FetchPage(ctx context.Context, request source.PageRequest, yiel
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader := m.openPageReader(ctx, &request, cursor)
+	reader := openPageReader(ctx, connector, &request, cursor)
 	limit := int64(max(request.Limit, len(request.Locators)))
 	demand := iterator.Demand{MinRowCount: limit, MinMatchCount: limit, MaxRowCount: maxPageScanFactor * limit}
 	reader.Prepare(demand, 0)
@@ -78,7 +82,7 @@ func (c *pageCursor) advance(batch *iterator.Batch, rowCount int) {
 	}
 }
 
-func (m *Member) openPageReader(ctx context.Context, request *source.PageRequest, cursor pageCursor) *Reader {
+func openPageReader(ctx context.Context, connector source.Connector, request *source.PageRequest, cursor pageCursor) *Reader {
 	definition := &stream.Definition{
 		Pushed: query.And(request.Filter, request.Residual), FormatPin: &stream.FormatPin{},
 		Rules: stream.Rules{
@@ -86,10 +90,13 @@ func (m *Member) openPageReader(ctx context.Context, request *source.PageRequest
 			MaxFileMemoryBytes: request.MaxFileMemoryBytes, MaxFileBytes: request.MaxFileBytes, MaxTextBytes: request.MaxTextBytes,
 		},
 	}
-	definition.Method = iterator.Method{Class: iterator.ClassKeyset, CursorType: source.CursorKeyset, Order: request.Order}
+	methods := plan.ListWalkMethods(connector, request.Order, true, request.ReadsSequentially)
+	index := slices.IndexFunc(methods, func(method iterator.Method) bool { return method.Order == request.Order })
+	definition.Method = methods[max(index, 0)]
 	definition.Capabilities.ReadsSequentially = request.ReadsSequentially
 	definition.FormatPin.Store(cursor.StreamFormat)
-	bare := &Member{Client: m.Client, SourceName: m.SourceName, Timeout: m.Timeout}
+	bare := new(*FindMember(connector))
+	bare.Overlay = nil
 	return NewDispatcher(ctx, Options{}).newMemberReader(bare, ReaderOptions{
 		Definition: definition, Start: iterator.Start{Continuation: cursor.Continuation}, Locators: request.Locators,
 		Account: pageAccount{request.Memory},

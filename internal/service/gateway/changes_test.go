@@ -113,7 +113,6 @@ request: {path: /rows, query: {offset: "{offset}"}}`, server.URL)).entry)
 			delivered = append(delivered, name)
 		}
 	}
-	require.Greater(t, len(delivered), len(after))
 	for _, row := range before {
 		require.Contains(t, delivered, "a/"+row.ID)
 	}

@@ -91,7 +91,15 @@ func serveLocalSource(t testing.TB, handler http.Handler, keys string) string {
 // loadGateway opens a gateway with top-level keys and one source entry.
 func loadGateway(t testing.TB, keys, entry string, logOutput io.Writer) (*gateway.Gateway, error) {
 	t.Helper()
-	text := keys + "\nsources:\n  - " + strings.ReplaceAll(strings.TrimSpace(entry), "\n", "\n    ")
+	return loadGatewayOfSources(t, keys, []string{entry}, logOutput)
+}
+
+func loadGatewayOfSources(t testing.TB, keys string, entries []string, logOutput io.Writer) (*gateway.Gateway, error) {
+	t.Helper()
+	text := keys + "\nsources:"
+	for _, entry := range entries {
+		text += "\n  - " + strings.ReplaceAll(strings.TrimSpace(entry), "\n", "\n    ")
+	}
 	settings, err := config.LoadGateway(writeFile(t, "gateway.yaml", text))
 	if err != nil {
 		return nil, err

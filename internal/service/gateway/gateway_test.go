@@ -240,7 +240,7 @@ func TestLostPositionIsReported(t *testing.T) {
 	require.NoError(t, err)
 	resumed := source.PageRequest{Cursor: next}
 
-	conformance.RequireFailure(t, openConnector(t, startGateway(t, "", entry).entry), resumed, api.SourceReconfigured, "cursor settings")
+	conformance.RequireFailure(t, openConnector(t, startGateway(t, "", entry).entry), resumed, api.SourceReconfigured, "a gateway has other settings")
 	require.NoError(t, simulator.SetFaults(admin.Fault{Kind: admin.FaultDeletedRows, Rows: []int{2, 3, 4, 5, 6, 7, 8, 9}}))
 	conformance.RequireFailure(t, connector, resumed, api.SourceChanged, "row 10")
 

@@ -61,7 +61,7 @@ func fetchAfterHeartbeat(t *testing.T, simulator, handler http.Handler) ([]confo
 	}
 	observer := httptest.NewServer(proxy)
 	t.Cleanup(observer.Close)
-	rows, _, err := conformance.FetchRows(t.Context(), openConnector(t, strings.Replace(remote.entry, remote.url, observer.URL, 1)), source.PageRequest{})
+	rows, _, err := conformance.FetchRows(t.Context(), openConnector(t, strings.Replace(remote.entry, remote.url, observer.URL, 1)), source.PageRequest{Limit: 300})
 	return rows, err
 }
 

@@ -32,14 +32,14 @@ var frameBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // siteReply is the reply to one site.Request.
 type siteReply struct {
-	gateway           *Gateway
-	generation        *generation
-	request           *site.Request
-	ctx               context.Context //nolint:containedctx // A reply lives for one request.
-	cancel            context.CancelFunc
-	streams           []siteStream
-	filters           filterCache
-	maxMatchlessCount int
+	gateway         *Gateway
+	generation      *generation
+	request         *site.Request
+	ctx             context.Context //nolint:containedctx // A reply lives for one request.
+	cancel          context.CancelFunc
+	streams         []siteStream
+	filters         filterCache
+	maxScanRequests int
 	// relay sends the streams whose source is another gateway.
 	relay *site.Dispatcher
 	// waitingCount counts the frames that wait for the mutex. The last of them flushes.
@@ -131,7 +131,7 @@ func estimateLease(request *site.Request) (class limiter.Class, overheadBytes, r
 // serveStreams runs the streams side by side, and returns once all have ended.
 func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	settings, request := r.generation.settings, r.request
-	r.maxMatchlessCount = settings.MaxScanRequests
+	r.maxScanRequests = settings.MaxScanRequests
 	r.relay = site.NewDispatcher(r.ctx, site.Options{CallerID: callerID, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger})
 	r.streams = make([]siteStream, len(request.Streams))
 	contexts := make([]context.Context, len(r.streams))

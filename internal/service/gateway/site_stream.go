@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -143,7 +144,7 @@ func (s *siteStream) serveDemand(ctx context.Context, demand iterator.Demand) er
 
 func (s *siteStream) hasReachedLimit() bool {
 	maxBytes := s.LimitRetainedBytes(maxStreamBytes)
-	isAtLimit := s.replyCount >= s.maxReplyCount || s.matchlessCount >= s.reply.maxMatchlessCount || s.byteCount >= maxBytes
+	isAtLimit := s.replyCount >= s.maxReplyCount || s.matchlessCount > (merge.MaxMatchlessReplies-1)*s.reply.maxScanRequests || s.byteCount >= maxBytes
 	return isAtLimit && !s.lacksHint
 }
 
@@ -161,6 +162,9 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	}
 	if s.reply.request.NeedsScopes && (s.replyCount == 0 || s.definition.ScopeLog != nil) {
 		frame.Scopes = s.listScopes()
+	}
+	if batch.IsMatchlessRoundTrip() { // A round trip at the site is short, so several count as one toward the limits of a page.
+		frame.Batch.IsPipelined = s.matchlessCount%s.reply.maxScanRequests != 0
 	}
 	s.countBatch(batch)
 	if s.sent.HasEnded || s.sent.CountMissingRows(&s.asked.Demand) == 0 || s.hasReachedLimit() {

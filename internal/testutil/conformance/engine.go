@@ -34,6 +34,14 @@ func (unpushedConnector) ClassifyPredicate(*query.Predicate) query.Pushdown {
 	return query.PushdownNone
 }
 
+// Unwrap leaves a gateway its site request, and hides every other optional interface.
+func (c unpushedConnector) Unwrap() source.Connector {
+	if c.Capabilities().AppliesWholeFilter {
+		return c.Connector
+	}
+	return struct{ source.Connector }{c.Connector}
+}
+
 // testEngine walks queries as a client does, on two nodes that share only their keys: with and without pushdown, and
 // at several page sizes.
 func (s *suite) testEngine(t *testing.T) {

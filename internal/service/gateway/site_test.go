@@ -1,0 +1,203 @@
+package gateway_test
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+)
+
+// testSite is a gateway in front of several sources, with one or more replicas.
+type testSite struct {
+	// directEntries are those of the sources, and entries those that the gateway has printed.
+	directEntries, entries []string
+	requestCount           atomic.Int64
+	// intercept, if set, serves the site requests of each replica in place of next.
+	intercept atomic.Pointer[func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler)]
+}
+
+func startSite(t testing.TB, replicaCount int, directEntries ...string) *testSite {
+	started := &testSite{directEntries: directEntries}
+	var named []string
+	for index, entry := range directEntries {
+		named = append(named, nameLinePattern.ReplaceAllString(strings.TrimSpace(entry), "name: "+formatSourceName(index)))
+	}
+	opened, err := loadGatewayOfSources(t, "source_timeout: 1m", named, io.Discard)
+	require.NoError(t, err)
+	var urls []string
+	for replicaIndex := range replicaCount {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			isSiteRequest := request.URL.Path == "/_site"
+			if isSiteRequest {
+				started.requestCount.Add(1)
+			}
+			if intercept := started.intercept.Load(); intercept != nil && isSiteRequest {
+				(*intercept)(replicaIndex, writer, request, opened)
+			} else {
+				opened.ServeHTTP(writer, request)
+			}
+		}))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	var printed strings.Builder
+	require.NoError(t, opened.WriteEngineSources(&printed, urls...))
+	var document struct{ Sources []yaml.Node }
+	require.NoError(t, yaml.Unmarshal([]byte(printed.String()), &document))
+	for index := range document.Sources {
+		encoded, err := yaml.Marshal(&document.Sources[index])
+		require.NoError(t, err)
+		started.entries = append(started.entries, string(encoded))
+	}
+	return started
+}
+
+// serveUnevenSources returns the entries of sources that differ in their class, size, paging and density.
+func serveUnevenSources(t testing.TB, seed int) (entries []string) {
+	for index, settings := range []federation.Settings{
+		{"row_count": 40_000, "max_page_size": 1000},
+		{"row_count": 3000, "cursor_style": "offset", "tie_rows": 30},
+		{"row_count": 20_000, "short_page_fraction": 0.3, "empty_page_fraction": 0.1},
+		{"row_count": 20_000, "pushdown": "none", "ordered_by_id": true},
+		{"row_count": 9000, "fixed_page_size": true, "pushdown": "none", "max_page_size": 50},
+		{"row_count": 25},
+	} {
+		settings = maps.Clone(settings)
+		settings["seed"] = 10*seed + index
+		_, entry := serveSimulator(t, settings)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func TestPageTakesOneRequestToEachSite(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	sites := []*testSite{startSite(t, 1, serveUnevenSources(t, 1)...), startSite(t, 1, serveUnevenSources(t, 2)...)}
+	node := newEngine(t, slices.Concat(sites[0].entries, sites[1].entries)...)
+	checkRequestCounts := func(description string) {
+		for index, current := range sites {
+			assert.LessOrEqual(t, current.requestCount.Swap(0), int64(1), "site %d, %s", index, description)
+		}
+	}
+	for _, order := range allOrders {
+		for _, text := range []string{"*", "custodian:bob", "otter", "zebra"} {
+			request := api.SearchRequest{Query: text, Order: order}
+			for pageNumber := 1; pageNumber <= 4 && (request.Query != "" || request.PageToken != ""); pageNumber++ {
+				page := fetchPage(t, node, request)
+				checkRequestCounts(fmt.Sprintf("page %d of %s in %s", pageNumber, text, order))
+				assert.Equal(t, listIDs(page), listIDs(fetchPage(t, node, api.SearchRequest{PageToken: page.PageToken})))
+				checkRequestCounts(fmt.Sprintf("bookmark %d of %s in %s", pageNumber, text, order))
+				request = api.SearchRequest{PageToken: page.NextPageToken}
+			}
+		}
+	}
+}
+
+func TestOrderDoesNotDependOnWhichSourcesHaveAGateway(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	remote := startSite(t, 1, serveUnevenSources(t, 3)...)
+	direct := newEngine(t, remote.directEntries...)
+	mixed := newEngine(t, slices.Concat(remote.entries[:2], remote.directEntries[2:4], remote.entries[4:])...)
+	for _, order := range allOrders {
+		for _, text := range []string{"*", "custodian:bob", "otter", "zebra", "custodian:bob heron"} {
+			expected := newWalk(direct, text, order, 300).readRows(t, 300)
+			expected = expected[:min(len(expected), 300)]
+			for pageSize, node := range map[int]*engine.Engine{7: newEngine(t, remote.entries...), 50: mixed} {
+				rows := newWalk(node, text, order, pageSize).readRows(t, 300)
+				assert.Equal(t, expected, rows[:min(len(rows), 300)], "%s in %s, pages of %d", text, order, pageSize)
+			}
+		}
+	}
+}
+
+func TestFieldsOfTheNodesEntryApplyBehindAGateway(t *testing.T) {
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 300})
+	const added = "constants: {office: paris}\naliases: {owner: custodian}\n"
+	direct, remote := newEngine(t, entry+added), newEngine(t, startGateway(t, "", entry).entry+added)
+	for _, text := range []string{"owner:bob office:paris", "office:rome", "-owner:bob otter"} {
+		request := api.SearchRequest{Query: text}
+		assert.Equal(t, fetchPage(t, direct, request).Rows, fetchPage(t, remote, request).Rows, text)
+	}
+}
+
+func TestFailureAtASiteNamesOnlyItsSource(t *testing.T) {
+	_, healthy := serveSimulator(t, federation.Settings{"row_count": 30})
+	failing := serveLocalSource(t, http.NotFoundHandler(), mailFields)
+	node := newEngine(t, startSite(t, 1, healthy, failing, healthy).entries...)
+	page := fetchPage(t, node, api.SearchRequest{Query: "*", AllowIncomplete: true, PageSize: new(100)})
+	assert.Len(t, page.Rows, 60)
+	require.Len(t, page.UnavailableSources, 1)
+	assert.Equal(t, "b", page.UnavailableSources[0].Source)
+}
+
+// cutWriter aborts a reply once it has passed remainingBytes.
+type cutWriter struct {
+	http.ResponseWriter
+	remainingBytes int
+	// block, if set, is called at the cut.
+	block func()
+}
+
+func (w *cutWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *cutWriter) Write(data []byte) (int, error) {
+	if w.remainingBytes >= len(data) {
+		w.remainingBytes -= len(data)
+		return w.ResponseWriter.Write(data)
+	}
+	_, _ = w.ResponseWriter.Write(data[:max(w.remainingBytes, 0)])
+	w.remainingBytes = -1
+	controller := http.NewResponseController(w.ResponseWriter)
+	_ = controller.Flush()
+	if w.block != nil {
+		w.block()
+	}
+	if connection, _, err := controller.Hijack(); err == nil {
+		_ = connection.Close()
+	}
+	return 0, io.ErrClosedPipe
+}
+
+func TestReplicaThatFailsDuringAReplyChangesNoRow(t *testing.T) {
+	t.Parallel()
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 1500})
+	for name, test := range map[string]struct {
+		cutBytes int
+		freezes  bool
+	}{"cut at once": {0, false}, "cut after some batches": {9000, false}, "frozen after some batches": {9000, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			remote := startSite(t, 2, entry, entry, entry)
+			expected := newWalk(newEngine(t, entry, entry, entry), "heron", api.OrderNewest, 1000).readRows(t, math.MaxInt)
+			var faultyIndex atomic.Int64 // It is that of the first replica that is asked, plus 1.
+			remote.intercept.Store(new(func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				if faultyIndex.CompareAndSwap(0, int64(replicaIndex+1)); faultyIndex.Load() == int64(replicaIndex+1) {
+					cut := &cutWriter{ResponseWriter: writer, remainingBytes: test.cutBytes}
+					if test.freezes {
+						cut.block = func() { <-request.Context().Done() }
+					}
+					writer = cut
+				}
+				next.ServeHTTP(writer, request)
+			}))
+			assert.Equal(t, expected, newWalk(newEngine(t, remote.entries...), "heron", api.OrderNewest, 1000).readRows(t, math.MaxInt))
+			assert.Greater(t, remote.requestCount.Load(), int64(1))
+		})
+	}
+}

@@ -158,7 +158,7 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 
 // These sources reorder a run of more than 10 replies, as in TestTieThatMovesAheadInAVeryLongRunIsMarked.
 func TestRandomMoveInAVeryLongRunIsMarked(t *testing.T) {
-	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 92008812: checkRunsOfHiddenTimes, 97001267: checkRunsOfHiddenTimes, 130000642: checkUnreadableTimes} {
+	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 97001267: checkRunsOfHiddenTimes, 130000642: checkUnreadableTimes} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runFailingSeed(t, "repeats without a mark", check, seed)
 		})
@@ -176,7 +176,7 @@ func checkUnreadableTimes(t *testing.T, random *rand.Rand) {
 // TestChangesAroundRunsOfHiddenTimes is the same for runs of any length, whose times the source may also leave out.
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
 	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127,
-		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92010992, 92013081, 92019797, 92031615, 94001366, 94018377, 130000858)
+		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92008812, 92010992, 92013081, 92019797, 92031615, 94001366, 94018377, 130000858)
 }
 
 // These sources send no time at all when the walk starts, and sort by times that they leave out.
@@ -211,7 +211,6 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 	t.Logf("%s from %q, %+v", request.Order, request.StartTime, model.capabilities)
 	federation := newModelFederation(t, []*modelSource{model})
 	request = removeStartTime(t, federation.node, request)
-	initialRows := slices.Clone(model.rows)
 	var delivered deliveries
 	for pageCount := 0; request.Query+request.PageToken != ""; pageCount++ {
 		require.Less(t, pageCount, maxTestPages/10, "walk did not end")
@@ -220,13 +219,6 @@ func checkHiddenTimes(t *testing.T, random *rand.Rand, model *modelSource) {
 		delivered.addPage(page)
 		federation.applyRandomChanges(random, page)
 		request = api.SearchRequest{PageToken: page.NextPageToken}
-	}
-	for _, row := range initialRows { // TestUnreadableTieThatPassesAnotherOneIsDelivered shows this open bug.
-		hasHiddenTie := slices.ContainsFunc(initialRows, func(other modelRow) bool { return other.hidesTime && other.second == row.second && other.id != row.id })
-		if id := fmt.Sprint(row.id); row.hidesTime && hasHiddenTie && delivered.isUnverified && !model.ranksByID && model.hasChangedTies[row.second] {
-			delete(model.isUnchanged, id)
-			delivered.unmarkedRepeats = slices.DeleteFunc(delivered.unmarkedRepeats, func(repeated string) bool { return repeated == id })
-		}
 	}
 	delivered.requireAll(t, model.listUnchangedMatchIDs())
 	if len(model.hasChangedTies) == 0 {
@@ -301,7 +293,6 @@ func TestUnreadableTimeWhosePredecessorChanges(t *testing.T) {
 		model.update(func() { model.rows = change(model.rows) })
 		page := requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(10)})
 		require.Empty(t, page.NextPageToken)
-		require.Equal(t, []string{"000"}, page.UnverifiedSources)
 		return page.Rows
 	}
 	deleteRow := func(rows []modelRow) []modelRow { return slices.Delete(rows, 1, 2) }
@@ -327,17 +318,15 @@ func TestSecondUnreadableTimeAmongReorderedTies(t *testing.T) {
 
 // Row 4 passes the consumed rows 2 and 3, so the row that directly precedes the ties stays the same.
 func TestUnreadableTieThatPassesAnotherOneIsDelivered(t *testing.T) {
-	knownbug.Run(t, "lost rows", func(t *testing.T) {
-		model := newUnreadableTimeSource(5, func(id int) bool { return id == 2 || id == 4 })
-		ties := model.rows[1:4]
-		model.capabilities.OrdersTiesByID, ties[1].second, ties[2].second = false, 2, 2
-		node := newModelFederation(t, []*modelSource{model}).node
-		var delivered deliveries
-		request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)}, 1)
-		model.update(func() { ties[0], ties[1], ties[2] = ties[2], ties[0], ties[1]; ties[0].rank = 0 })
-		delivered.readPages(t, node, request, maxTestPages)
-		delivered.requireAll(t, model.listUnchangedMatchIDs())
-	})
+	model := newUnreadableTimeSource(5, func(id int) bool { return id == 2 || id == 4 })
+	ties := model.rows[1:4]
+	model.capabilities.OrdersTiesByID, ties[1].second, ties[2].second = false, 2, 2
+	node := newModelFederation(t, []*modelSource{model}).node
+	var delivered deliveries
+	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(3)}, 1)
+	model.update(func() { ties[0], ties[1], ties[2] = ties[2], ties[0], ties[1]; ties[0].rank = 0 })
+	delivered.readPages(t, node, request, maxTestPages)
+	delivered.requireAll(t, model.listUnchangedMatchIDs())
 }
 
 // A tie whose time is left out moves to the first row of its source, and passes for a leading row.

@@ -256,11 +256,16 @@ func walkShiftingRowsWithoutATime(t *testing.T, random *rand.Rand) {
 func TestRowWithoutATimeLeadsItsSourceAfterAnArrival(t *testing.T) {
 	dense, unread := newListSource(pushedTimeField), newListSource(query.Field{Name: source.TimeField, Type: query.Time, Pushdown: query.PushdownInexact})
 	dense.rows, unread.rows = []string{formatTimedRow(1, 5), formatTimedRow(2, 6)}, []string{`{"id":"9"}`}
-	node := newListEngine(t, dense, unread.declare(source.NullKeysUndeclared))
+	node := newListEngine(t, dense, unread)
 	var delivered deliveries
 	request := delivered.readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)}, 1)
 	unread.update(func() { unread.rows = slices.Insert(unread.rows, 0, formatTimedRow(8, 1)) })
-	delivered.readPages(t, node, request, maxTestPages)
+	rows, refused, err := readUntilRefusal(t, node, request)
+	require.ErrorContains(t, err, "read_mode: sequential")
+	for _, row := range rows {
+		delivered.addRow(row)
+	}
+	delivered.readPages(t, redeclare(t, node, 1, source.NullKeysImplied, true), refused, maxTestPages)
 	delivered.requireAll(t, []int{1, 2, 8, 9})
 }
 

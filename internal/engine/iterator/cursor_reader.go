@@ -35,6 +35,7 @@ type cursorReader struct {
 	// buffer holds the rows between the two cursors of the hint, if the reader has read them.
 	buffer   rowBuffer
 	attempts attempts
+	runStart runStart
 	// maxNewRows, if positive, bounds the new rows of a request, because a reply was too large.
 	maxNewRows int64
 	// startsSearch is the Batch.StartsSearch of the next batch.
@@ -300,6 +301,7 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 		r.hint = resumer.getHint(r.proof, end-found.cut)
 		r.rowCount += int64(end - found.cut)
 		r.attempts, r.hasNewRows = attempts{lastRead: read}, true
+		r.recordRunStart(end)
 	}
 	if end == len(rows) && found.end == 0 {
 		batch.IsLast = !reply.NextCursor.Valid

@@ -79,6 +79,9 @@ func (r *cursorReader) startSearch() (*Batch, error) {
 	r.startsSearch = true
 	r.closeBuffer()
 	r.proof.resetSearch()
+	if r.searchFromRunStart() {
+		return r.newEmptyBatch()
+	}
 	failed := r.hint
 	r.rewind()
 	r.hint.stage = stageWhole

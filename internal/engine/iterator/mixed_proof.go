@@ -271,6 +271,11 @@ func (p *mixedProof) completeLocation(rows, completed *window, found location, i
 	if found.outcome == outcomeMissed && p.keyed.tieCount == 0 && p.keyed.search.isWhole && start == 0 {
 		p.hasRunStart, p.runStart = true, p.lastPassed
 	}
+	if found.outcome == outcomeFound && p.keyed.tieCount == 0 { // The reader may have to read these rows again.
+		if p.hasRunStart, p.runStart = true, (rowHash{}); start > 0 {
+			p.runStart = newRowHash(rows.rows[start-1].Hash, fullHashWidth)
+		}
+	}
 	if found.outcome != outcomeFound || p.keyed.rules != p.fixedRules {
 		return found, nil
 	}

@@ -270,7 +270,9 @@ func (r *RangeIterator) screenReply(due *keyRange, reply *Reply) bool {
 		r.due = append(r.due, due)
 		return false
 	}
-	due.lastRead, due.lastRows = due.read, reply.Rows
+	if !r.rules.liesBeyondEnd(due.read, reply, due.lastRead) {
+		due.lastRead, due.lastRows = due.read, reply.Rows
+	}
 	return true
 }
 

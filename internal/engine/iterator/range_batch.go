@@ -120,6 +120,7 @@ func (r *RangeIterator) passEndOfRanges(head *keyRange, next *rangeBatch) {
 	switch {
 	case r.mayBeCapped(head) && current.canReopen(): // A range starts a new result.
 	case !next.isRanged || !current.mayHaveTail():
+		r.forgetAbsentTail(next.Batch)
 		return
 	case r.rules.CanSelectNullKeys():
 		r.position, next.LowerBound = r.position.moveTo(LastKey), LastKey
@@ -129,6 +130,14 @@ func (r *RangeIterator) passEndOfRanges(head *keyRange, next *rangeBatch) {
 	next.IsLast, r.progress.LowerBound = false, next.LowerBound
 	next.Resumer = endResumer{Resumer: next.Resumer, end: Checkpoint{RowCount: next.RowCount, Continuation: r.getContinuation()}}
 	r.reopenStream()
+}
+
+// forgetAbsentTail makes the end of last, the last batch, lead to the rows without a key that arrive later.
+func (r *RangeIterator) forgetAbsentTail(last *Batch) {
+	if r.rules.segment == segmentTrailing && r.position.tail == tailAbsent && r.position.key.HasValue() {
+		r.position.tail = tailUnknown
+		last.Resumer = endResumer{Resumer: last.Resumer, end: Checkpoint{RowCount: last.RowCount, Continuation: r.getContinuation()}}
+	}
 }
 
 // leaveFormerLead hands the stream over to the iterator of its present declaration once batch has had a row with a key.

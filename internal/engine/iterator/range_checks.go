@@ -89,7 +89,7 @@ func (r *RangeIterator) needsTailStartCheck(due *keyRange, reply *Reply) bool {
 	}
 	position := due.getProof()
 	startsTail := r.rules.segment == segmentTrailing ||
-		r.rules.segment == segmentUnknown && (position.key != FirstKey || slices.ContainsFunc(reply.Rows, hasKey))
+		r.rules.segment == segmentUnknown && position.mayHaveTail() && (position.key != FirstKey || slices.ContainsFunc(reply.Rows, hasKey))
 	// A connector that supplies the keys has checked that they advance.
 	return startsTail && position.key != LastKey && !r.checks.isTailStartChecked && !r.rules.Capabilities.SuppliesSortKeys()
 }

@@ -101,6 +101,12 @@ func (c *Contract) needsResultCapCheck() bool {
 		c.RangePushdown != query.PushdownNone && c.Ordering.Field == source.TimeField && c.HasKey
 }
 
+// liesBeyondEnd reports whether read, which has given reply, was sent ahead to an address after the end that earlier has met.
+func (c *Contract) liesBeyondEnd(read *Read, reply *Reply, earlier *Read) bool {
+	return len(reply.Rows) == 0 && earlier != nil && earlier.Limit > 0 && earlier.StartKey == read.StartKey &&
+		c.getRowIndex(read.Cursor) > c.getRowIndex(earlier.Cursor)
+}
+
 // cappedIterator runs a resultCapCheck before the last batch of an iterator that follows cursors.
 type cappedIterator struct {
 	Iterator
@@ -153,7 +159,7 @@ func (c *cappedIterator) recordReply(reply *Reply) {
 	if reply.Err != nil || c.read.OmitsMatches && c.check.lastRow.ID != "" {
 		return
 	}
-	if !reply.NextCursor.Valid {
+	if !reply.NextCursor.Valid && !c.check.contract.liesBeyondEnd(c.read, reply, &c.check.lastRead) {
 		c.check.lastRead = *c.read
 	}
 	for _, row := range slices.Backward(reply.Rows) {

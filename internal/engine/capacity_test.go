@@ -44,7 +44,7 @@ const (
 const (
 	postgresEntry   = `type: postgres, dsn: "postgres://127.0.0.1/unused", table: rows, id_column: id`
 	openSearchEntry = `type: opensearch, url: "http://127.0.0.1", index: rows, id_field: id`
-	gatewayEntry    = `type: gateway, url: "http://127.0.0.1", sortable: true, keyed: true, max_cursor_bytes: 34`
+	gatewayEntry    = `type: gateway, url: "http://127.0.0.1/a", sortable: true, keyed: true, max_cursor_bytes: 34`
 )
 
 // buildAddressQuery returns a query for the rows with isMatch that lists 100 e-mail addresses of about 26 characters. No
@@ -131,16 +131,15 @@ func TestSixtySeekableSourcesFitWithAHundredAddresses(t *testing.T) {
 	}
 }
 
-// A gateway's position is its cursor, so 60 gateways leave less room for the query than 60 seekable sources do.
-func TestSixtyKeyedGatewaysWithAHundredAddressesAreDeferredOrRefused(t *testing.T) {
+func TestSixtyKeyedGatewaysFitWithAHundredAddresses(t *testing.T) {
 	sources := newNamedSources(60, 60, copyCapabilities(t, gatewayEntry))
-	node, request := newTestEngine(t, sources), api.SearchRequest{Query: buildAddressQuery(), PageSize: new(330)}
-	walkPlan := requireOpened(t, node, request).token.Plan
-	require.Positive(t, walkPlan.SlotBudget)
-	require.Equal(t, mergeReference(sources, walkPlan), requireWalk(t, node, request))
-	request.Order = api.OrderNewest
-	_, err := search(t, node, request)
-	require.ErrorContains(t, err, string(api.CodeTokenBudgetExceeded))
+	node := newTestEngine(t, sources)
+	for _, order := range allOrders {
+		request := api.SearchRequest{Query: buildAddressQuery(), Order: order, PageSize: new(330)}
+		walkPlan := requireOpened(t, node, request).token.Plan
+		require.Zero(t, walkPlan.SlotBudget)
+		require.Equal(t, mergeReference(sources, walkPlan), requireWalk(t, node, request))
+	}
 }
 
 // maxSourceCounts holds the most sources that the query "*" covers, if their names do not compress.
@@ -188,9 +187,9 @@ func TestMaxSourceCounts(t *testing.T) {
 		interleave, timeOrder maxSourceCounts
 	}{
 		{"seekable", makeSeekable(24), maxSourceCounts{122, 137, 279}, maxSourceCounts{122, 126, 126}},
-		{"seekable, 1,000-byte cursors", makeSeekable(1000), maxSourceCounts{122, 122, 181}, maxSourceCounts{122, 122, 122}},
+		{"seekable, 1,000-byte cursors", makeSeekable(1000), maxSourceCounts{122, 122, 182}, maxSourceCounts{122, 122, 122}},
 		{"postgres", copyCapabilities(t, postgresEntry), maxSourceCounts{131, 131, 277}, maxSourceCounts{123, 123, 123}},
-		{"keyed gateway", copyCapabilities(t, gatewayEntry), maxSourceCounts{61, 61, 243}, maxSourceCounts{57, 57, 57}},
+		{"keyed gateway", copyCapabilities(t, gatewayEntry), maxSourceCounts{133, 133, 278}, maxSourceCounts{125, 125, 125}},
 		{"ordered", func(created *testSource) { created.setOrderedByID(true) }, maxSourceCounts{66, 75, 278}, maxSourceCounts{57, 68, 68}},
 		{"unordered", func(*testSource) {}, maxSourceCounts{75, 75, 279}, maxSourceCounts{57, 68, 68}},
 	} {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -135,24 +137,43 @@ func TestRowsOfAFailedSiteAndThirtyOtherSourcesComeLaterOnce(t *testing.T) {
 	}
 }
 
+// findLongestQuery returns the longest of a series of queries for the rows with isMatch that node accepts in request.
+func findLongestQuery(node *Engine, request api.SearchRequest) string {
+	terms := []string{"hit"}
+	for index := range 400 {
+		terms = append(terms, generateWord(index))
+	}
+	format := func(count int) string { return "tag:(" + strings.Join(terms[:count], " OR ") + ")" }
+	return format(sort.Search(len(terms), func(count int) bool {
+		request.Query = format(count + 1)
+		_, err := node.openWalk(Caller{}, &request)
+		return err != nil
+	}))
+}
+
 func TestFailedSourcesBeyondTheSizeOfATokenAreRefusedByName(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		sources, node := newLargeFederation(t, federationShape{sourceCount: 1000, rowCount: 3000, hasEqualSizes: true}, 6)
-		request := api.SearchRequest{Query: buildAddressQuery(), Order: api.OrderOldest, PageSize: new(3), AllowIncomplete: true}
+		request := api.SearchRequest{Order: api.OrderOldest, PageSize: new(1), AllowIncomplete: true}
+		request.Query = findLongestQuery(node, request)
 		expected := mergeReference(sources, requireOpened(t, node, request).token.Plan)
 		rows, request := readPages(t, node, request, 1)
-		setOutage(sources[:700], true)
-		names, request, err := walkUntilError(t, node, request)
+		setOutage(sources[:900], true)
+		page, err := search(t, node, request)
+		for ; err == nil; page, err = search(t, node, request) {
+			require.NotEmpty(t, page.Rows)
+			rows, request.PageToken = append(rows, page.Rows...), page.NextPageToken
+		}
 		requireProblem(t, err, api.CodeSourceFailed, "cannot hold the positions of so many failed sources")
 		var problem *api.Problem
 		require.ErrorAs(t, err, &problem)
 		require.Greater(t, len(problem.Sources), 100)
 		setOutage(sources, false)
 		time.Sleep(time.Hour)
-		later, request := readPages(t, node, request, 30)
+		later, request := readPages(t, node, request, 5)
 		request.PageSize = new(500)
-		names = slices.Concat(listRowNames(rows), names, listRowNames(later), requireWalk(t, node, request))
+		names := slices.Concat(listRowNames(rows), listRowNames(later), requireWalk(t, node, request))
 		requireSameNames(t, slices.Sorted(slices.Values(expected)), slices.Sorted(slices.Values(names)))
 	})
 }
@@ -191,25 +212,50 @@ func measureResumes(t *testing.T, shape federationShape, request api.SearchReque
 	return cost
 }
 
+// With -v this prints the figures of journal/decisions/frontier.md.
 func TestResumeOfManySourcesAsksFewOfThemOnce(t *testing.T) {
-	const pageCount = 400
+	if testing.Short() {
+		t.Skip("reads 2,800 pages of up to 1,000 sources; scripts/test runs it without the race detector")
+	}
+	const pageCount, rowCount = 200, 300_000
 	for name, shape := range map[string]federationShape{
-		"Zipf":          {sourceCount: 1000, rowCount: 300_000},
-		"Zipf, 500":     {sourceCount: 500, rowCount: 300_000},
-		"equal sizes":   {sourceCount: 1000, rowCount: 300_000, hasEqualSizes: true},
-		"70% matchless": {sourceCount: 1000, rowCount: 300_000, matchlessShare: 0.7},
-		"30% dates":     {sourceCount: 1000, rowCount: 300_000, datedShare: 0.3},
-		"10% scanned":   {sourceCount: 1000, rowCount: 300_000, scannedShare: 0.1},
-		"20 sequential": {sourceCount: 1000, rowCount: 300_000, sequentialCount: 20},
+		"Zipf":          {sourceCount: 1000, rowCount: rowCount},
+		"Zipf, 500":     {sourceCount: 500, rowCount: rowCount},
+		"equal sizes":   {sourceCount: 1000, rowCount: rowCount, hasEqualSizes: true},
+		"70% matchless": {sourceCount: 1000, rowCount: rowCount, matchlessShare: 0.7},
+		"30% dates":     {sourceCount: 1000, rowCount: rowCount, datedShare: 0.3},
+		"10% scanned":   {sourceCount: 1000, rowCount: rowCount, scannedShare: 0.1},
+		"20 sequential": {sourceCount: 1000, rowCount: rowCount, sequentialCount: 20},
 	} {
 		for _, order := range allOrders[:2] {
 			t.Run(fmt.Sprint(name, ", ", order), func(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					cost := measureResumes(t, shape, api.SearchRequest{Query: matchQuery, Order: order}, pageCount)
-					t.Logf("late %d, requests %.1f, ratio %.2f, rows %.1f, token %d", cost.latePageCount, float64(cost.requestCount)/pageCount,
-						float64(cost.requestCount)/float64(cost.neededRequestCount), float64(cost.rowCount)/pageCount/50, cost.maxTokenLength)
+					requestRatio := float64(cost.requestCount) / float64(cost.neededRequestCount)
+					t.Logf("%d late pages; %.1f requests a page, %.2f for each needed; %.1f rows for each needed; %d characters",
+						cost.latePageCount, float64(cost.requestCount)/pageCount, requestRatio,
+						float64(cost.rowCount)/pageCount/api.DefaultPageSize, cost.maxTokenLength)
+					require.LessOrEqual(t, requestRatio, 2.5)
+					if order != api.OrderInterleave {
+						require.LessOrEqual(t, cost.latePageCount, pageCount/100)
+					}
 				})
+			})
+		}
+	}
+}
+
+func BenchmarkResumeOfManySources(b *testing.B) {
+	for _, sourceCount := range []int{100, 1000} {
+		for _, order := range allOrders[:2] {
+			b.Run(fmt.Sprint(sourceCount, ",", order), func(b *testing.B) {
+				_, node := newLargeFederation(b, federationShape{sourceCount: sourceCount, rowCount: 100_000}, 1)
+				_, request := readPages(b, node, api.SearchRequest{Query: matchQuery, Order: order}, 20)
+				b.ReportAllocs()
+				for b.Loop() {
+					requirePage(b, node, request)
+				}
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-// The deletion restarts each source with a count of marks, for which the size bound reserves no space.
+// Each source is refused and then restarted, for which the size bound reserves no space.
 func TestWalkOfTheMostSourcesContinuesAfterAllLoseTheirAnchors(t *testing.T) {
 	const consumedCount, keptCount, rowCount = 11, 2, 40
 	synctest.Test(t, func(t *testing.T) {
@@ -25,7 +26,21 @@ func TestWalkOfTheMostSourcesContinuesAfterAllLoseTheirAnchors(t *testing.T) {
 			changed.update(func() { changed.rows = slices.Delete(changed.rows, keptCount, consumedCount) })
 		}
 		request.PageSize = new(500)
-		rows := requireRows(t, node, request)
+		var rows []api.Row
+		for request.PageToken != "" {
+			page, err := search(t, node, request)
+			if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+				for _, failure := range problem.Sources {
+					require.Equal(t, api.SourceChanged, failure.Code)
+					require.NotContains(t, request.RestartSources, failure.Source)
+					request.RestartSources = append(request.RestartSources, failure.Source)
+				}
+				require.NotEmpty(t, problem.Sources)
+				continue
+			}
+			require.NoError(t, err)
+			rows, request = append(rows, page.Rows...), api.SearchRequest{PageToken: page.NextPageToken}
+		}
 		require.Len(t, rows, len(unread)+len(consumed))
 		requireEachRowOnce(t, unread, rows, consumed...)
 	})

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// globalWidth bounds the section lengths, the fields that are not per source, and the progress of one search.
-	globalWidth = 32 + 2 + levelWidth + pageSizeWidth + 31 + 101 + 21 + rowCountWidthWidth + 170 + 7 + 320 + 3
-	// usualGlobalBytes is what these take without a search, before the billionth row.
-	usualGlobalBytes = 24
+	// globalWidth bounds the section lengths and the fields that are not per source, at floorLevel.
+	globalWidth = 682
+	// usualGlobalBytes is what these take before the billionth row.
+	usualGlobalBytes = 21
 )
 
 // Usage is the share of a token that a walk needs, in bytes before base64.

@@ -10,7 +10,7 @@ import (
 
 // frontierWidth bounds the fields of a frontier that are not per source, and the seekable sources that keep a continuation
 // while none fails: the one inside a run of ties, and the one whose turn it is.
-const frontierWidth = boundsHeaderWidth + 160 + 2*260
+const frontierWidth = boundsHeaderWidth + 400 + 2*260
 
 // reserveCatalogRoom establishes the size bound of a plan that is pinned in the catalog. Its positions do not all fit, so a
 // time order reserves a frontier, and the interleave a window.

@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 )
 
-const maxPayloadWidth = 8 * maxPayloadSize
+const (
+	maxPayloadWidth = 8 * maxPayloadSize
+	// fingerprintWidth is the size of one row of a history.
+	fingerprintWidth = 4
+)
 
 // level says what a token omits for all its sources.
 type level struct {
@@ -46,6 +51,8 @@ type fitting struct {
 	// details holds the detail of each source in state. It is nil while all have iterator.DetailFull.
 	details    []iterator.Detail
 	levelIndex int
+	// omittedHistoryLength is subtracted from iterator.MaxHistoryLength.
+	omittedHistoryLength int
 	// hasAlignedRowCounts is true if alignRowCounts has changed state.
 	hasAlignedRowCounts bool
 	// frontier is nil unless the payload has one. boundsWidth is reserved for its bounds, which are written if hasBounds.
@@ -84,7 +91,7 @@ func (f *fitting) fitContinuations() bool {
 			}
 		}
 	}
-	if f.write(nil) || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) {
+	if f.writeFullDetail() || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) {
 		return true
 	}
 	if f.token.Plan.UsesCatalog && f.token.allowsFrontier() { // Its plan has reserved the cursors only beside a frontier.
@@ -92,6 +99,33 @@ func (f *fitting) fitContinuations() bool {
 	}
 	// The source whose turn it is keeps its cursor to the last, so that the walk advances at any depth.
 	return f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) || f.writeFloorLevels()
+}
+
+// writeFullDetail reports whether the payload fits without lowering a detail. The histories of the sources without a key share
+// the space that the other fields leave.
+func (f *fitting) writeFullDetail() bool {
+	if f.write(nil) {
+		return true
+	}
+	var indexes []int
+	for index := range f.state.Sources {
+		if f.hasOwnContinuation(index) && f.getDetail(index) == iterator.DetailFull && !f.token.Plan.Sources[index].Method.HasKey {
+			indexes = append(indexes, index)
+		}
+	}
+	writeHistories := func(length int) bool {
+		f.omittedHistoryLength = iterator.MaxHistoryLength - length
+		for _, index := range indexes {
+			f.setDetail(index, iterator.DetailFull)
+		}
+		return f.write(nil)
+	}
+	if len(indexes) == 0 || !writeHistories(0) {
+		return false
+	}
+	// One of the sources may have the only history.
+	maxLength := min(-f.excessWidth/fingerprintWidth+1, iterator.MaxHistoryLength)
+	return writeHistories(sort.Search(maxLength, func(length int) bool { return !writeHistories(length + 1) }))
 }
 
 // writeFloorLevels reports whether the payload fits in one of its least forms.
@@ -125,6 +159,9 @@ func (f *fitting) setDetail(index int, detail iterator.Detail) {
 	original, current := &f.original.Sources[index], &f.state.Sources[index]
 	f.details[index] = detail
 	current.Continuation = original.Continuation.Shorten(detail)
+	if detail == iterator.DetailFull && f.omittedHistoryLength > 0 {
+		current.Continuation = current.Continuation.LimitHistory(iterator.MaxHistoryLength - f.omittedHistoryLength)
+	}
 	current.IsStalled = original.IsStalled && detail <= iterator.DetailHinted
 }
 

@@ -145,7 +145,7 @@ func (t *Token) fitFrontier(buffer []byte, state *merge.State) (*fitting, error)
 	f := &fitting{token: t, state: *state, original: state, payload: buffer, frontier: newFrontier(t.Plan, state)}
 	f.state.HasFrontier = true
 	f.boundsWidth = f.frontier.measureBounds(state, ampleBoundWidth)
-	fits := f.write(nil) || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) ||
+	fits := f.writeFullDetail() || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) ||
 		f.writeBoundWidth(coarseBoundWidth) || f.writeBoundWidth(minBoundWidth) ||
 		f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) ||
 		// What is left is reserved for the pages on which the failed sources catch up.

@@ -106,9 +106,6 @@ func (c *stateCodec) findMedianRowsPerMatch(state *merge.State) merge.RowsPerEve
 
 // codeFrontier writes or reads the sources of a state with a frontier. A writer continues with writeBounds.
 func (c *stateCodec) codeFrontier(state *merge.State) {
-	c.previousValue = c.boundBase
-	c.CodeKey(&state.Horizon)
-	c.codeInteger(&state.HorizonRowCount, maxSetting)
 	rowsPerMatch := merge.RowsPerEvent(0)
 	if c.Writer != nil {
 		rowsPerMatch = c.findMedianRowsPerMatch(state)

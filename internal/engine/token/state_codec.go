@@ -19,8 +19,8 @@ const (
 	rowCountWidthWidth = 6
 	maxRowCountWidth   = 40
 	endStatusWidth     = 2
-	// A spacing is stored as a float32 without its sign, with 6 bits of its exponent and 2 of its mantissa.
-	spacingWidth, spacingShift = 8, 21
+	// A spacing is stored as a float32 without its sign, with 6 bits of its exponent and 6 of its mantissa.
+	spacingWidth, spacingShift = 12, 17
 
 	maxRowOffset = 1<<50 - 2
 )
@@ -128,6 +128,7 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 	}
 	if c.plan.Order != api.OrderInterleave {
 		bitstream.CodeBits(c.Codec, &state.Pace, merge.PaceWidth)
+		c.codeHorizon(state)
 	}
 	c.codeInteger(&state.LimitedScanRows, merge.MaxScannedRows)
 }
@@ -186,13 +187,13 @@ func (c *stateCodec) codeSource(planned *plan.Source, state *merge.SourceState) 
 	}
 }
 
-// codeSpacing writes or reads spacing, rounded down by less than a fifth.
+// codeSpacing writes or reads spacing, rounded to the nearest 64th.
 func (c *stateCodec) codeSpacing(spacing *float64) {
 	if !c.CodeFlag(*spacing >= 1) {
 		return
 	}
 	one := math.Float32bits(1)
-	rounded := min((math.Float32bits(float32(*spacing))-one)>>spacingShift, 1<<spacingWidth-1)
+	rounded := min((math.Float32bits(float32(*spacing))-one+1<<spacingShift/2)>>spacingShift, 1<<spacingWidth-1)
 	bitstream.CodeBits(c.Codec, &rounded, spacingWidth)
 	*spacing = float64(math.Float32frombits(one + rounded<<spacingShift))
 }

@@ -84,18 +84,38 @@ func (c *stateCodec) codeFirstWatermark(state *merge.State) {
 	}
 }
 
+// codeHorizon writes or reads merge.State.Horizon, as its difference from the watermark.
+func (c *stateCodec) codeHorizon(state *merge.State) {
+	c.previousValue = c.boundBase
+	if c.CodeFlag(state.HorizonRowCount > 0) {
+		c.CodeKey(&state.Horizon)
+		bitstream.CodeBits(c.Codec, &state.HorizonRowCount, pageSizeWidth)
+	}
+}
+
+// selectBoundUnit returns the index of the finest grid that reaches the bound of state from boundBase, and in which one
+// interval holds all that may be the key of its head.
+func (c *stateCodec) selectBoundUnit(state *merge.SourceState) int {
+	low := state.Bound.GetValue()
+	high := max(low, state.MaxBound.GetValue())
+	unitIndex := sort.Search(len(boundUnits), func(index int) bool {
+		return divideDown(low, boundUnits[index])-divideDown(c.boundBase, boundUnits[index]) < 1<<boundDeltaWidth
+	})
+	for unitIndex < len(boundUnits)-1 && divideDown(low, boundUnits[unitIndex]) != divideDown(high, boundUnits[unitIndex]) {
+		unitIndex++
+	}
+	return unitIndex
+}
+
 // codeBound writes or reads the bound, rounded down on the finest grid that reaches it from boundBase. The grids are
 // absolute, so a bound does not drift as it passes through many tokens.
 func (c *stateCodec) codeBound(state *merge.SourceState) {
-	getDelta := func(unitIndex int) int64 {
-		return divideDown(state.Bound.GetValue(), boundUnits[unitIndex]) - divideDown(c.boundBase, boundUnits[unitIndex])
-	}
 	unitIndex, delta := unitFirst, int64(0)
 	if state.Bound == iterator.LastKey {
 		unitIndex = unitLast
 	} else if state.Bound.HasValue() && state.Bound.GetValue() >= c.boundBase {
-		unitIndex = sort.Search(len(boundUnits), func(index int) bool { return getDelta(index) < 1<<boundDeltaWidth })
-		delta = getDelta(unitIndex)
+		unitIndex = c.selectBoundUnit(state)
+		delta = divideDown(state.Bound.GetValue(), boundUnits[unitIndex]) - divideDown(c.boundBase, boundUnits[unitIndex])
 	}
 	bitstream.CodeBits(c.Codec, &unitIndex, boundUnitWidth)
 	bitstream.CodeBits(c.Codec, &delta, boundDeltaWidth)
@@ -107,8 +127,11 @@ func (c *stateCodec) codeBound(state *merge.SourceState) {
 		state.Bound = iterator.LastKey
 	default:
 		unit := boundUnits[unitIndex]
-		state.Bound = iterator.NewKey(max((divideDown(c.boundBase, unit)+delta)*unit, c.boundBase))
+		start := (divideDown(c.boundBase, unit) + delta) * unit
+		state.Bound, state.MaxBound = iterator.NewKey(max(start, c.boundBase)), iterator.NewKey(start+unit-1)
 	}
-	c.CodeBool(&state.HasHead)
+	if c.CodeBool(&state.HasHead); !state.HasHead {
+		state.MaxBound = iterator.FirstKey
+	}
 	bitstream.CodeBits(c.Codec, &state.RowsPerDelivery, merge.RowsPerEventWidth)
 }

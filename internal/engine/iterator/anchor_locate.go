@@ -178,8 +178,12 @@ func (l *anchorLocator) precedesConsumedRows(cut int) bool {
 }
 
 // needRows asks for further rows, and keeps those that lead up to cut.
-func needRows(cut int) location {
-	return location{outcome: outcomeAhead, firstEvidence: max(cut-trendHistoryLength, 0)}
+func (l *anchorLocator) needRows(cut int) location {
+	keptCount := predecessorRunLength + 2
+	if !l.successor.isKnown() && int64(cut+trendHistoryLength) > l.expectedCut {
+		keptCount = max(keptCount, min(len(l.history), trendHistoryLength))
+	}
+	return location{outcome: outcomeAhead, firstEvidence: max(cut-keptCount, 0)}
 }
 
 // locateByAnchor applies the cases 1 to 3 to the anchor at index, which may be -1.
@@ -203,7 +207,7 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 	case l.precedesSuccessor(cut):
 		return l.locateShiftedAnchor(cut)
 	case len(l.rows)-cut < followingRowCount && !l.isLast:
-		return needRows(cut), true
+		return l.needRows(cut), true
 	}
 	return l.locateDetachedAnchor(index)
 }
@@ -234,7 +238,7 @@ func (l *anchorLocator) locateShiftedAnchor(cut int) (_ location, isDecided bool
 	case l.wasReached, int64(len(l.rows)-cut) >= maxFollowingCount, l.hasOrderOfInsertions(cut):
 		return l.accept(cut), true
 	case !l.isLast:
-		return needRows(cut), true
+		return l.needRows(cut), true
 	}
 	return missed, false
 }
@@ -297,7 +301,7 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 	}
 	switch {
 	case !l.isLast && excess <= maxExcess:
-		return needRows(len(l.rows)), nil
+		return l.needRows(len(l.rows)), nil
 	case !l.isWholeSearch:
 		return missed, nil
 	case l.contract.Class != ClassUnordered: // The token had no space for the id, and any row may be a consumed one.
@@ -313,7 +317,7 @@ func (l *anchorLocator) accept(cut int) location {
 	successor := l.successor
 	l.updateRowCount(cut)
 	l.setAnchor(l.rows[:cut], l.rows[cut:])
-	if cut == len(l.rows) && !l.isLast && l.getShift(cut) == 0 {
+	if cut == len(l.rows) && !l.isLast && !l.isSearch { // After a search, the next read must not start another.
 		l.successor = successor
 	}
 	if read := history("").addRows(l.rows[:cut], len(l.history)); !l.history.hasSameEnd(read) {

@@ -296,7 +296,7 @@ func (p *anchorProof) compareHistory(rows []ScannedRow, isLast bool) joinRating 
 
 func (p *anchorProof) suspectRow(row *ScannedRow) {
 	p.candidate, p.verdict = newRowHash(row.Hash, fullHashWidth), candidateUnchecked
-	p.wasReached = !p.contract.IsAddressable()
+	p.successor, p.wasReached = rowHash{}, !p.contract.IsAddressable()
 }
 
 func (p *anchorProof) widenRequest(missingRows int64) int64 {

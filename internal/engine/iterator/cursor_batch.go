@@ -99,7 +99,7 @@ func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start in
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
 		match.MayRepeat = match.MayRepeat || repeats != nil && repeats[match.Index]
-		if batch.Rows != nil {
+		if r.usesKeys() {
 			match.Key, match.LacksKey = batch.Rows[match.Index].Key, match.LacksKey || !match.Key.HasValue()
 		}
 	}
@@ -107,17 +107,20 @@ func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start in
 		row := &batch.UnreadRows[index]
 		row.MayRepeat = row.MayRepeat || repeats != nil && repeats[row.Index]
 	}
-	if last := len(batch.Rows) - 1; last > 0 && batch.Rows[0].Key.HasValue() && batch.Rows[last].Key.HasValue() {
+	if last := len(batch.Rows) - 1; last > 0 && r.usesKeys() && batch.Rows[0].Key.HasValue() && batch.Rows[last].Key.HasValue() {
 		batch.Spacing = max(float64(batch.Rows[last].Key.Major-batch.Rows[0].Key.Major)/float64(last), 1)
 	}
 	return batch
 }
 
+// usesKeys reports whether a key orders the stream.
+func (r *cursorReader) usesKeys() bool { return r.contract.HasKey || r.contract.isTimeOrder() }
+
 // assignKeys returns rows with keys that never decrease, and sets lowerBound to the last. A row without a key takes that
-// of the row before it. The result is nil for a stream that no key orders.
+// of the row before it.
 func (r *cursorReader) assignKeys(rows, earlier []ScannedRow) []ScannedRow {
-	if !r.contract.HasKey && r.contract.Order == source.OrderSource || len(rows) == 0 {
-		return nil
+	if !r.usesKeys() || len(rows) == 0 {
+		return rows
 	}
 	for _, row := range slices.Backward(earlier) {
 		if row.Key != FirstKey && rows[0].Key == FirstKey && row.Key.Compare(r.lowerBound) > 0 {

@@ -74,6 +74,9 @@ func (r *cursorReader) checkRepeats(read *pendingRead, located proof, found *loc
 		if isNew {
 			return checkRanks()
 		}
+		if r.buffer.isConfirmed { // The cursor of the reply comes from a token, and the source may have been repaired.
+			return r.retry()
+		}
 		r.proof = detector
 		detector.suspectRow(&rows[0])
 		return r.startSearch()

@@ -117,6 +117,11 @@ func (r *RangeIterator) getMaxOpeningReads(capacity int64) int {
 	if r.position.key == LastKey { // Most streams have no rows without a key.
 		rowCount = r.position.tieCount
 	}
+	return countOpeningReads(rowCount, capacity)
+}
+
+// countOpeningReads is getMaxOpeningReads for a stream that has had rowCount rows.
+func countOpeningReads(rowCount, capacity int64) int {
 	return openingRanges + int(min(rangesPerReadReply*rowCount/capacity, maxParallelReads))
 }
 

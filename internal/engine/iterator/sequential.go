@@ -32,6 +32,10 @@ func NewSequentialIterator(contract *Contract, start Start) (*SequentialIterator
 // PlanReads returns further reads only for computable cursors, a second cursor, or the check of a join.
 func (s *SequentialIterator) PlanReads(demand Demand) []*Read {
 	missingRows := s.progress.CountMissingRows(&demand)
+	if contract := s.reader.contract; contract.IsAddressable() { // An address after the end costs a request too.
+		maxLimit := s.reader.getMaxLimit()
+		missingRows = min(missingRows, maxLimit*int64(countOpeningReads(s.reader.rowCount, maxLimit)))
+	}
 	consumedRows := demand.ExpectedRowCount - s.progress.RowCount
 	return s.reader.planReads(need{missingRows: missingRows, consumedRows: consumedRows, canReadAhead: true})
 }

@@ -158,9 +158,11 @@ func (r *cursorReader) passReply(read *pendingRead, found location) (*Batch, err
 		return restart()
 	}
 	isFarAhead := hint.skip+r.getMaxLimit() < hint.nextOffset && r.attempts.searchCount < maxSearches/2
-	if isFarAhead && r.canBisect() && r.proof.precedes(&r.buffer.rows[len(r.buffer.rows)-1]) {
+	// Rows without a key can end a bisection early, so it is made once, and does not go back.
+	canSkipAhead := r.canBisect() && hint.stage != stageBisected && hint.index >= r.getBisectionStride()
+	if isFarAhead && canSkipAhead && r.proof.precedes(&r.buffer.rows[len(r.buffer.rows)-1]) {
 		hint.skip = hint.nextOffset + r.getMaxLimit()
-		return r.startSearch()
+		return r.startSearchFrom(hint.index)
 	}
 	// The replies of two laps need not start with the same rows.
 	index := slices.IndexFunc(r.buffer.rows, func(row ScannedRow) bool { return hint.stall.hasHash(row.Hash) })

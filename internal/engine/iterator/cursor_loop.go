@@ -36,7 +36,11 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 	if advances && canTrustShift {
 		return r.joinReply(read, sharedIndex)
 	}
-	return r.reproduceJoin(len(rows), later[0].Hash, loopRereadCount, func(isReproduced bool) (*Batch, error) {
+	first := sharedIndex
+	if first < 0 {
+		first = len(rows) - 1
+	}
+	return r.reproduceJoin(first, len(rows), later[0].Hash, loopRereadCount, func(isReproduced bool) (*Batch, error) {
 		switch isTie := r.contract.HasKey && rows[len(rows)-1].Key == later[0].Key; {
 		case !isReproduced:
 			return r.passShift(read, sharedIndex)
@@ -72,15 +76,15 @@ func (r *cursorReader) checkTieOrder(read *pendingRead) (*Batch, error) {
 	})
 }
 
-// reproduceJoin reports whether the cursors lead from the reply that holds the row before end to the row with laterHash,
-// in each of roundCount reads.
-func (r *cursorReader) reproduceJoin(end int, laterHash uint64, roundCount int, then onVerdict) (*Batch, error) {
+// reproduceJoin reports whether the cursors lead from the reply that holds the row at first, through the rows up to end,
+// to the row with laterHash, in each of roundCount reads.
+func (r *cursorReader) reproduceJoin(first, end int, laterHash uint64, roundCount int, then onVerdict) (*Batch, error) {
 	if roundCount == 0 {
 		return then(true)
 	}
 	start := r.buffer.cursors[0]
 	for _, cursor := range r.buffer.cursors {
-		if cursor.read != nil && cursor.offset < end {
+		if cursor.read != nil && cursor.offset <= first {
 			start = cursor
 		}
 	}
@@ -97,7 +101,7 @@ func (r *cursorReader) reproduceJoin(end int, laterHash uint64, roundCount int, 
 			return then(false)
 		}
 		if expected, rows = expected[sharedCount:], rows[sharedCount:]; len(rows) > 0 && rows[0].Hash == laterHash {
-			return r.reproduceJoin(end, laterHash, roundCount-1, then)
+			return r.reproduceJoin(first, end, laterHash, roundCount-1, then)
 		}
 		if replyCount++; len(rows) > 0 || !reply.NextCursor.Valid || replyCount == maxRereadReplies {
 			return then(false)

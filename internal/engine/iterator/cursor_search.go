@@ -71,7 +71,10 @@ func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 }
 
 // startSearch returns the batch after which the position is sought from the start of its selection, or by a bisection.
-func (r *cursorReader) startSearch() (*Batch, error) {
+func (r *cursorReader) startSearch() (*Batch, error) { return r.startSearchFrom(0) }
+
+// startSearchFrom is startSearch for a position that is known to follow the row at minIndex of the hint's selection.
+func (r *cursorReader) startSearchFrom(minIndex int64) (*Batch, error) {
 	if r.attempts.searchCount >= maxSearches {
 		return nil, r.newChangedError()
 	}
@@ -91,8 +94,15 @@ func (r *cursorReader) startSearch() (*Batch, error) {
 	if !r.canBisect() {
 		return r.newEmptyBatch()
 	}
-	search := bisection{reader: r, stride: max(r.contract.getAddressUnit(), r.getMaxLimit()/2), high: -1, distance: 1}
-	return search.probe(max((r.hint.skip-1)/search.stride, 1))
+	search := bisection{reader: r, stride: r.getBisectionStride(), high: -1, distance: 1}
+	if r.hint.from == failed.from {
+		search.low = minIndex / search.stride
+	}
+	return search.probe(max((r.hint.skip-1)/search.stride, search.low+1))
+}
+
+func (r *cursorReader) getBisectionStride() int64 {
+	return max(r.contract.getAddressUnit(), r.getMaxLimit()/2)
 }
 
 // canBisect reports whether single rows of the stream can be fetched and compared with the position.

@@ -88,8 +88,8 @@ type Match struct {
 	// Key orders the row among those of other sources. In a Reply it is ScannedRow.Key. In a Batch it is LastKey for a
 	// row of a trailing segment, and for a row that is delivered where it stands, the key of the row before it.
 	Key Key
-	// LacksKey is true if the row has no readable value of its own.
-	LacksKey bool
+	// LacksKey is true if the row has no readable value of its own, and IsKeyUnreadable if it has one that cannot be parsed.
+	LacksKey, IsKeyUnreadable bool
 	// Fields is a JSON object. In a count it holds only the row's time.
 	Fields []byte
 	// Locator is source.Row.Locator.

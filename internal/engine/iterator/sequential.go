@@ -5,6 +5,8 @@ package iterator
 type SequentialIterator struct {
 	reader   *cursorReader
 	progress Progress
+	// needsReversal is true until a batch has had Reversed. A walk may have turned around while the source had ranges.
+	needsReversal bool
 }
 
 // NewSequentialIterator returns the iterator that continues the stream of contract from start.
@@ -26,7 +28,8 @@ func NewSequentialIterator(contract *Contract, start Start) (*SequentialIterator
 	}
 	reader := newCursorReader(contract, position, hint, start.RowCount)
 	reader.lowerBound = start.Continuation.Key
-	return &SequentialIterator{reader: reader, progress: Progress{LowerBound: reader.lowerBound}}, err
+	needsReversal := start.NeedsReversal && contract.HasKey
+	return &SequentialIterator{reader: reader, progress: Progress{LowerBound: reader.lowerBound}, needsReversal: needsReversal}, err
 }
 
 // PlanReads returns further reads only for computable cursors, a second cursor, or the check of a join.
@@ -45,6 +48,18 @@ func (s *SequentialIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	if batch != nil {
 		batch.EarlierTieCount = UnknownTieCount
 		s.progress.AddBatch(batch)
+		s.addReversal(batch)
 	}
 	return batch, err
+}
+
+// addReversal sets Reversed of batch, if that has the first match.
+func (s *SequentialIterator) addReversal(batch *Batch) {
+	resumer, hasProofs := batch.Resumer.(*cursorResumer)
+	if !s.needsReversal || !hasProofs || len(batch.Matches) == 0 {
+		return
+	}
+	first := batch.Matches[0].Index
+	before := &resumer.getProof(first).(*mixedProof).keyed.keyedPosition
+	batch.Reversed, s.needsReversal = reverse(s.reader.contract, before, batch.Rows[first:], batch.IsLast), false
 }

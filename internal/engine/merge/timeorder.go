@@ -136,7 +136,7 @@ func (m *timeMerge) seekMatch(index int) {
 	}
 	switch batch := current.batch; {
 	case hasMatch:
-		m.heads[index].Key = current.getNextMatch().Key
+		m.heads[index].Key = m.getMergeKey(index, current.getNextMatch())
 	case batch != nil && batch.RowCount > 0 && batch.LowerBound == m.heads[index].Key:
 	case batch != nil && batch.LowerBound.Compare(m.heads[index].Key) > 0:
 		m.heads[index].Key = batch.LowerBound
@@ -145,6 +145,18 @@ func (m *timeMerge) seekMatch(index int) {
 	}
 	state.Bound, state.MaxBound = m.heads[index].Key, iterator.FirstKey
 	state.HasHead = hasMatch
+}
+
+// getMergeKey returns the key by which match, the next of the source at index, is merged.
+func (m *timeMerge) getMergeKey(index int, match *iterator.Match) iterator.Key {
+	if !m.plan.Sources[index].DefersUntimedRows || !match.LacksKey || match.IsKeyUnreadable {
+		return match.Key
+	}
+	// After a resume without a key, only the bound shows that a row with a time has preceded it.
+	if match.Key != iterator.FirstKey || m.state.Sources[index].RowCount > 0 && m.heads[index].Key != iterator.FirstKey {
+		return iterator.LastKey
+	}
+	return match.Key
 }
 
 // hasArrivedBehind reports whether the next buffered row of the source at index has arrived behind the position. A source that

@@ -154,6 +154,7 @@ func (c *collector) checkRow(row *source.Row, index int, isFull bool) error {
 func (c *collector) addMatch(row *source.Row, index int) error {
 	reply, key := &c.reply, c.reply.Rows[index].Key
 	added := iterator.Match{Index: index, Key: key, LacksKey: !key.HasValue(), Read: c.read, ReplyIndex: index}
+	added.IsKeyUnreadable = reply.Rows[index].IsKeyUnreadable
 	if c.definition.OmitsContent {
 		added.Fields = c.matcher.SummarizeRow(&row.Record)
 		reply.byteCount += len(added.Fields) + MatchOverheadBytes

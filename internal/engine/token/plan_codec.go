@@ -32,7 +32,7 @@ var sourceColumns = []sourceColumn{
 	newFormatHashColumn(0),
 	{
 		func(s *plan.Source) int {
-			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.Method.CursorType)<<4 | packFlags(s.IsPrefiltered, s.PushesWholeFilter)<<6
+			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.Method.CursorType)<<4 | packFlags(s.IsPrefiltered, s.DefersUntimedRows)<<6
 		},
 		func(s *plan.Source, value int) {
 			s.FixedPageSize = value&1 != 0
@@ -40,7 +40,7 @@ var sourceColumns = []sourceColumn{
 			s.IsSparse = value&4 != 0
 			s.IsEmpty = value&8 != 0
 			s.Method.CursorType, s.IsPrefiltered = source.CursorType(value>>4&3), value>>6&1 != 0
-			s.PushesWholeFilter = value>>7&1 != 0
+			s.DefersUntimedRows = value>>7&1 != 0
 		},
 	},
 	newFormatHashColumn(8),
@@ -51,7 +51,6 @@ var sourceColumns = []sourceColumn{
 // trailingColumns end a plan. Those after the last one with a value above zero are left out.
 var trailingColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.MaxFileMemoryBytes }, func(s *plan.Source, value int) { s.MaxFileMemoryBytes = value }},
-	{func(s *plan.Source) int { return s.MarkerPageSize }, func(s *plan.Source, value int) { s.MarkerPageSize = value }},
 	{func(s *plan.Source) int { return s.MaxFileBytes }, func(s *plan.Source, value int) { s.MaxFileBytes = value }},
 	{
 		func(s *plan.Source) int { return packFlags(s.HasPreciseTimes) },

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -28,9 +29,10 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 		if !state.HasRemainingRows() {
 			continue
 		}
+		planned.DefersUntimedRows = w.Plan.Order != api.OrderInterleave && !stored.hasInferredRows
 		// A walk that has turned around has left out the rows without a time that end both orders.
-		isUndeclared := capabilities != nil && capabilities.NullKeys == source.NullKeysUndeclared
-		stored.marksInferredRows = stored.marksInferredRows || w.State.IsBackward && isUndeclared
+		mayHaveSharedTail := capabilities != nil && capabilities.MaySortNullsLast && !capabilities.NullKeys.IsDeclared()
+		stored.marksInferredRows = stored.marksInferredRows || w.State.IsBackward && mayHaveSharedTail
 		if state.Spacing = stored.spacing; isGateway {
 			state.Continuation = stored.convertForGateway(&planned.Method, w.gatewaySettings[index].markerPageSize)
 		} else {

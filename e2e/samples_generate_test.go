@@ -108,7 +108,7 @@ func (s sampler) addToken(walk *sampledWalk, kind, token string) {
 	if err == nil {
 		sample.RowIndex = max(len(walk.Rows)-len(following), 0) / fingerprintLength
 		sample.HasPrevious = first.PreviousPageToken != ""
-		err = walk.checkToken(s.t, s.url, sample, math.MaxInt)
+		err = walk.checkToken(s.t, sampledNode{url: s.url}, sample, math.MaxInt)
 	}
 	if err != nil {
 		s.t.Logf("%s: the release fails its own %s token: %v", walk.formatName(), kind, err)

@@ -11,7 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -160,29 +162,86 @@ func readRows(t *testing.T, url string, request api.SearchRequest, minRowCount i
 	return nil, "", fmt.Errorf("the walk did not end within %d pages", maxEmptyPageCount)
 }
 
-// checkToken returns an error unless the rows after sample, and the page before it, are those of the walk.
-func (w *sampledWalk) checkToken(t *testing.T, url string, sample tokenSample, minRowCount int) error {
+// sampledNode is a node that opens samples.
+type sampledNode struct {
+	url string
+	// hasNewGateway is true if it reads the sources through a gateway of this version, whose turns count other rows.
+	hasNewGateway bool
+	// getDeclaredURL returns the URL of a node whose sources all have null_keys. It is nil for that node.
+	getDeclaredURL func() string
+}
+
+// compareRows returns an error unless actual is expected, or its start if isPartial.
+func compareRows(expected, actual string, isPartial bool) error {
+	if isPartial {
+		expected = expected[:min(len(actual), len(expected))]
+	}
+	if actual == expected {
+		return nil
+	}
+	equalLength := 0
+	for equalLength < min(len(actual), len(expected)) && actual[equalLength] == expected[equalLength] {
+		equalLength++
+	}
+	return fmt.Errorf("%d rows follow, expected %d; the first %d are right",
+		len(actual)/fingerprintLength, len(expected)/fingerprintLength, equalLength/fingerprintLength)
+}
+
+// compareRowSets is compareRows for rows in any order.
+func compareRowSets(expected, actual string, isPartial bool) error {
+	countByFingerprint := map[string]int{}
+	for fingerprint := range slices.Chunk([]byte(expected), fingerprintLength) {
+		countByFingerprint[string(fingerprint)]++
+	}
+	for fingerprint := range slices.Chunk([]byte(actual), fingerprintLength) {
+		if countByFingerprint[string(fingerprint)]--; countByFingerprint[string(fingerprint)] < 0 {
+			return fmt.Errorf("the row %s comes again, or is marked", fingerprint)
+		}
+	}
+	if !isPartial && len(actual) < len(expected) {
+		return fmt.Errorf("%d rows follow, expected %d", len(actual)/fingerprintLength, len(expected)/fingerprintLength)
+	}
+	return nil
+}
+
+// checkReorderedRows returns an error unless actual, the rows after sample, are those of expected, and another page size
+// gives them in the same order.
+func checkReorderedRows(t *testing.T, url string, sample tokenSample, expected, actual string, minRowCount int) error {
 	t.Helper()
-	first, actual, err := readRows(t, url, api.SearchRequest{PageToken: sample.Token}, minRowCount)
+	if err := compareRowSets(expected, actual, len(actual)/fingerprintLength >= minRowCount); err != nil {
+		return err
+	}
+	const otherPageSize = 300
+	page, err := fetchSampledPage(t, url, api.SearchRequest{PageToken: sample.Token, PageSize: new(otherPageSize)})
+	if err != nil {
+		return err
+	}
+	other := formatFingerprints(page.Rows)
+	return compareRows(actual, other[:min(len(other), len(actual))], true)
+}
+
+// checkToken returns an error unless the rows after sample, and the page before it, are those of the walk.
+func (w *sampledWalk) checkToken(t *testing.T, node sampledNode, sample tokenSample, minRowCount int) error {
+	t.Helper()
+	first, actual, err := readRows(t, node.url, api.SearchRequest{PageToken: sample.Token}, minRowCount)
 	if err != nil {
 		return err
 	}
 	preceding, expected := w.Rows[:sample.RowIndex*fingerprintLength], w.Rows[sample.RowIndex*fingerprintLength:]
-	if len(actual)/fingerprintLength >= minRowCount {
-		expected = expected[:min(len(actual), len(expected))]
+	if node.hasNewGateway && w.Order == api.OrderInterleave {
+		return checkReorderedRows(t, node.url, sample, expected, actual, minRowCount)
 	}
-	if actual != expected {
-		equalLength := 0
-		for equalLength < min(len(actual), len(expected)) && actual[equalLength] == expected[equalLength] {
-			equalLength++
-		}
-		return fmt.Errorf("%d rows follow, expected %d; the first %d are right",
-			len(actual)/fingerprintLength, len(expected)/fingerprintLength, equalLength/fingerprintLength)
+	if err := compareRows(expected, actual, len(actual)/fingerprintLength >= minRowCount); err != nil || !sample.HasPrevious {
+		return err
 	}
-	if !sample.HasPrevious {
-		return nil
+	hasShuffledTies := slices.ContainsFunc(w.Sources, func(name string) bool { return strings.HasSuffix(name, "shuffled-ties") })
+	switch reason := first.NoPreviousReason; {
+	case reason == api.NoPreviousNullKeys && node.getDeclaredURL != nil:
+		return w.checkToken(t, sampledNode{url: node.getDeclaredURL()}, sample, minRowCount)
+	case reason == api.NoPreviousUnorderedTies && hasShuffledTies && node.hasNewGateway:
+		return nil // The source breaks its declared order of ties. An earlier gateway showed that only among the matches.
 	}
-	previous, err := fetchSampledPage(t, url, api.SearchRequest{PageToken: first.PreviousPageToken})
+	previous, err := fetchSampledPage(t, node.url, api.SearchRequest{PageToken: first.PreviousPageToken})
 	if err != nil {
 		return fmt.Errorf("previous page, with no_previous_reason %q: %w", first.NoPreviousReason, err)
 	}
@@ -204,23 +263,34 @@ func (s *exportSample) runExport(t *testing.T, executable, url, directory string
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(readText(t, path)))), nil
 }
 
-func (s *exportSample) checkResume(t *testing.T, url string) {
+func (s *exportSample) checkResume(t *testing.T, node sampledNode) {
 	t.Helper()
 	path := writeFile(t, s.FileName, s.Output)
 	require.NoError(t, os.WriteFile(path+".checkpoint", []byte(s.Checkpoint), 0o600))
-	hash, err := s.runExport(t, binaryPath, url, filepath.Dir(path))
+	hash, err := s.runExport(t, binaryPath, node.url, filepath.Dir(path))
 	require.NoError(t, err)
-	assert.Equal(t, s.SHA256, hash)
+	if node.hasNewGateway && slices.Contains(s.Arguments, string(api.OrderInterleave)) {
+		directory := t.TempDir()
+		_, err := s.runExport(t, binaryPath, node.url, directory)
+		require.NoError(t, err)
+		listLines := func(path string) []string { return slices.Sorted(strings.Lines(readText(t, path))) }
+		assert.Equal(t, listLines(filepath.Join(directory, s.FileName)), listLines(path))
+	} else {
+		assert.Equal(t, s.SHA256, hash)
+	}
 	var manifest struct{ Complete bool }
 	require.NoError(t, json.Unmarshal([]byte(readText(t, path+".manifest.json")), &manifest))
 	assert.True(t, manifest.Complete)
 }
 
-// checkSamples checks every sample on a node of executable with config. With -short, one token of each walk is followed to the
+// checkSamples checks every sample on a node with config. With -short, one token of each walk is followed to the
 // end, and the others until every source has had two turns.
-func (f *sampleFile) checkSamples(t *testing.T, executable, config string) {
+func (f *sampleFile) checkSamples(t *testing.T, config string, getDeclaredConfig func(*testing.T) string) {
 	t.Parallel()
-	url := f.startEngine(t, executable, config)
+	node := sampledNode{
+		url: f.startEngine(t, binaryPath, config), hasNewGateway: f.GatewayConfig != "",
+		getDeclaredURL: sync.OnceValue(func() string { return f.startEngine(t, binaryPath, getDeclaredConfig(t)) }),
+	}
 	for walkIndex, walk := range f.Walks {
 		t.Run(walk.formatName(), func(t *testing.T) {
 			t.Parallel()
@@ -229,14 +299,14 @@ func (f *sampleFile) checkSamples(t *testing.T, executable, config string) {
 				if testing.Short() && index != walkIndex%len(walk.Tokens) {
 					minRowCount = 2 * cmp.Or(len(walk.Sources), maxSampledSourceCount)
 				}
-				if err := walk.checkToken(t, url, sample, minRowCount); err != nil {
+				if err := walk.checkToken(t, node, sample, minRowCount); err != nil {
 					t.Errorf("%s token at row %d: %v", sample.Kind, sample.RowIndex, err)
 				}
 			}
 		})
 	}
 	for _, export := range f.Exports {
-		t.Run(export.FileName, func(t *testing.T) { export.checkResume(t, url) })
+		t.Run(export.FileName, func(t *testing.T) { export.checkResume(t, node) })
 	}
 }
 
@@ -252,6 +322,19 @@ func (f *sampleFile) selectHalfIfShort(parity int) *sampleFile {
 	return &selected
 }
 
+// declareNullKeys returns config with the null_keys of the simulator in every source.
+func declareNullKeys(t *testing.T, config string) []byte {
+	t.Helper()
+	var parsed map[string]any
+	require.NoError(t, yaml.Unmarshal([]byte(config), &parsed))
+	for _, entry := range parsed["sources"].([]any) {
+		entry.(map[string]any)["null_keys"] = "first"
+	}
+	declared, err := yaml.Marshal(parsed)
+	require.NoError(t, err)
+	return declared
+}
+
 func TestSamplesOfEveryReleaseKeepTheirRowsAndOrder(t *testing.T) {
 	for name := range searchesByFederation {
 		t.Run(name, func(t *testing.T) {
@@ -264,14 +347,18 @@ func TestSamplesOfEveryReleaseKeepTheirRowsAndOrder(t *testing.T) {
 				samples, release := loadSampleFile(t, path), filepath.Base(filepath.Dir(path))
 				config := addresses.Replace(samples.Config)
 				if samples.GatewayConfig == "" {
-					t.Run(release+",direct", func(t *testing.T) { samples.checkSamples(t, binaryPath, config) })
+					getDeclared := func(t *testing.T) string { return string(declareNullKeys(t, config)) }
+					t.Run(release+",direct", func(t *testing.T) { samples.checkSamples(t, config, getDeclared) })
 					continue
 				}
+				getDeclared := func(t *testing.T) string { return string(startGateway(t, declareNullKeys(t, config))) }
 				// An operator may keep the entries that the release printed, or print them again.
 				reprinted, gatewayURL := startGatewayOf(t, binaryPath, []byte(config))
 				kept := strings.ReplaceAll(samples.GatewayConfig, gatewayPlaceholder, gatewayURL)
-				t.Run(release+",gateway", func(t *testing.T) { samples.selectHalfIfShort(0).checkSamples(t, binaryPath, kept) })
-				t.Run(release+",gateway,reprinted", func(t *testing.T) { samples.selectHalfIfShort(1).checkSamples(t, binaryPath, string(reprinted)) })
+				t.Run(release+",gateway", func(t *testing.T) { samples.selectHalfIfShort(0).checkSamples(t, kept, getDeclared) })
+				t.Run(release+",gateway,reprinted", func(t *testing.T) {
+					samples.selectHalfIfShort(1).checkSamples(t, string(reprinted), getDeclared)
+				})
 			}
 		})
 	}

@@ -111,23 +111,12 @@ func getSampleKey(fieldType query.FieldType, ordering source.Ordering) iterator.
 // classifyRange returns how connector applies the bound that starts a range of ordering, or the one that ends it. That is
 // unknown for a gateway whose entry does not describe its source.
 func classifyRange(connector source.Connector, capabilities *source.Capabilities, ordering source.Ordering, isEnd bool) query.Pushdown {
-	field, _ := findKeyField(capabilities, ordering)
-	return classifyBound(connector, capabilities, ordering, getSampleKey(field.Type, ordering), isEnd)
-}
-
-// IsFormat2Method reports whether the release of token format 2 had method. Its sample key was in 1970, which a REST source does not send.
-func IsFormat2Method(connector source.Connector, method iterator.Method) bool {
-	sampleKey := getSampleKey(query.Number, method.Ordering)
-	return method.Class != iterator.ClassSeekable || classifyBound(connector, new(connector.Capabilities()), method.Ordering, sampleKey, false) != query.PushdownNone
-}
-
-func classifyBound(connector source.Connector, capabilities *source.Capabilities, ordering source.Ordering, key iterator.Key, isEnd bool) query.Pushdown {
 	field, isKey := findKeyField(capabilities, ordering)
 	if !isKey {
 		return query.PushdownNone
 	}
 	if classifier, hasClassifier := source.As[source.PredicateClassifier](connector); hasClassifier && field.Pushdown != query.PushdownNone {
-		predicate, _ := stream.BuildBound(ordering, field.Type, key, isEnd)
+		predicate, _ := stream.BuildBound(ordering, field.Type, getSampleKey(field.Type, ordering), isEnd)
 		return min(field.Pushdown, classifier.ClassifyPredicate(predicate))
 	}
 	return field.Pushdown

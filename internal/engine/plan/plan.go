@@ -17,8 +17,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// MaxFileMemoryBytes bounds Source.MaxFileMemoryBytes, and MaxMarkerPageSize bounds Source.MarkerPageSize.
-const MaxFileMemoryBytes, MaxMarkerPageSize = 1<<31 - 2, 1 << 20
+// MaxFileMemoryBytes bounds Source.MaxFileMemoryBytes.
+const MaxFileMemoryBytes = 1<<31 - 2
 
 // The widths of Source.FormatHash.
 const (
@@ -35,8 +35,6 @@ type Plan struct {
 	HasAllSources bool
 	// IsFormat1 is true if the walk began with token format 1, whose grammar and row order it keeps.
 	IsFormat1 bool
-	// IsFormat2 is true if the walk is known to have had a token of format 2, or with IsFormat1 also of format 3.
-	IsFormat2 bool
 	// UsesContract is true if the walk began with token format 6 or later, and so relies on source.Capabilities.NullKeys.
 	UsesContract bool
 	// ReadsSequentially is true if the walk reads every source as with source.Capabilities.ReadsSequentially.
@@ -62,20 +60,15 @@ type Source struct {
 	// MaxCursorBytes is zero unless the token reserves space for a cursor, and MaxIDBytes unless it does for an id.
 	MaxCursorBytes, MaxIDBytes int
 	FormatHash                 uint32
-	// PinsSettings is true if FormatHash covers source.Capabilities.SettingHashes, as it does from token format 4 on.
-	PinsSettings bool
+	// KeyRules are those under which the position was reached. FormatHash covers source.Capabilities.SettingHashes only
+	// if they have the current order of ties.
+	KeyRules source.KeyRules
 	// ScopeHash covers source.SettingHashes.Scope. It is zero if the source can have none, or the walk began with a release that lacks it.
 	ScopeHash int
-	// PushesWholeFilter is source.Capabilities.AppliesWholeFilter as it was on the first page.
-	PushesWholeFilter bool
 	// MaxFileMemoryBytes is source.Capabilities.MaxFileMemoryBytes as it was on the first page. It is zero if no file can decide a
 	// match, and before token format 4.
 	MaxFileMemoryBytes int
-	// MarkerPageSize is source.Capabilities.MarkerPageSize as it was on the first page, or zero if the gateway has no filter to apply.
-	MarkerPageSize int
 	ContentLimits
-	// HasPreciseTimes selects source.KeyRulesTruncatedTime. It requires token format 5.
-	HasPreciseTimes bool
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -116,11 +109,9 @@ func BuildParsed(parsed *query.Query, order api.Order, inputs []Input, readsSequ
 
 func (p *Plan) buildSource(input Input) Source {
 	capabilities := input.Connector.Capabilities()
-	common := Source{Name: input.Name, Schema: p.selectFields(capabilities.Schema), PushesWholeFilter: capabilities.AppliesWholeFilter}
-	common.PinsSettings = !p.IsFormat1
+	common := Source{Name: input.Name, Schema: p.selectFields(capabilities.Schema), KeyRules: source.KeyRulesFormat3}
 	if !p.IsFormat1 {
-		common.HasPreciseTimes = supportsPreciseTimes(&capabilities)
-		common.ScopeHash = hashScope(&capabilities)
+		common.KeyRules, common.ScopeHash = selectKeyRules(supportsPreciseTimes(&capabilities)), hashScope(&capabilities)
 	}
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
@@ -185,7 +176,7 @@ func (p *Plan) addSettingHashes(hash uint64, planned *Source, hashes *source.Set
 	if p.IsFormat1 {
 		width = format1FormatHashWidth
 	}
-	if planned.PinsSettings {
+	if planned.PinsSettings() {
 		hash += hashes.HashStream(planned.Method.Order, planned.Method.Ordering)
 		for _, field := range planned.Schema {
 			hash += hashes.HashField(field.Name, field.Pushdown != query.PushdownNone && planned.Method.CursorType != source.CursorKeyset)
@@ -248,7 +239,7 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 	definition.HasTightQuota = planned.HasTightQuota
 	definition.MaxConcurrency = planned.MaxConcurrency
 	definition.Rules = stream.Rules{
-		KeepsSourceOrder: p.IsFormat1, UsesContract: p.UsesContract, KeyRules: p.getKeyRules(planned),
+		KeepsSourceOrder: p.IsFormat1, UsesContract: p.UsesContract, KeyRules: planned.KeyRules,
 		MaxFileMemoryBytes: planned.MaxFileMemoryBytes, MaxFileBytes: planned.MaxFileBytes, MaxTextBytes: planned.MaxTextBytes,
 	}
 	if definition.KeyRules == source.KeyRulesCurrent && planned.lacksKeywordTrait(definition.Capabilities.Schema) {
@@ -268,14 +259,12 @@ func (s *Source) lacksKeywordTrait(current query.Schema) bool {
 	})
 }
 
-// getKeyRules returns the rules under which the position of planned was reached. The releases of formats 2 and 3 applied theirs to every walk.
-func (p *Plan) getKeyRules(planned *Source) source.KeyRules {
-	switch {
-	case p.IsFormat1 && !p.IsFormat2:
-		return source.KeyRulesFormat1
-	case !planned.PinsSettings:
-		return source.KeyRulesFormat3
-	case planned.HasPreciseTimes:
+// PinsSettings reports whether FormatHash covers source.Capabilities.SettingHashes.
+func (s *Source) PinsSettings() bool { return s.KeyRules.HasCurrentTieOrder() }
+
+// selectKeyRules returns the rules of a new walk over a source.
+func selectKeyRules(hasPreciseTimes bool) source.KeyRules {
+	if hasPreciseTimes {
 		return source.KeyRulesTruncatedTime
 	}
 	return source.KeyRulesCurrent
@@ -290,10 +279,7 @@ func supportsPreciseTimes(capabilities *source.Capabilities) bool {
 // GetMethod returns how the source at index, which now has capabilities, is read.
 func (p *Plan) GetMethod(index int, capabilities *source.Capabilities) iterator.Method {
 	method := p.Sources[index].Method
-	switch {
-	case p.IsFormat1 && method.CursorType == source.CursorKeyset && !capabilities.OpaqueRowCursors: // That format has no class.
-		method.Class = iterator.ClassKeyset
-	case method.Ordering.Field == source.IDField && method.Ordering != capabilities.OrderedBy:
+	if method.Ordering.Field == source.IDField && method.Ordering != capabilities.OrderedBy {
 		method.Class = iterator.ClassUnordered
 		method.Ordering = source.Ordering{} // The anchor stands in for the id.
 	}
@@ -320,7 +306,7 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 	if failure := cmp.Or(checkFields(planned.Schema, capabilities), planned.CheckFileLimit(capabilities.FileLimit)); failure != nil {
 		return failure
 	}
-	if planned.HasPreciseTimes && !supportsPreciseTimes(capabilities) {
+	if planned.KeyRules == source.KeyRulesTruncatedTime && !supportsPreciseTimes(capabilities) {
 		return source.Errorf(api.SourceReconfigured, "it no longer reads the field %q by the rules with which the search began", source.TimeField)
 	}
 	switch {

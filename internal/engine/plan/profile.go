@@ -221,8 +221,8 @@ func (r *Restorer) RestoreSource(planned *Source, profile *Profile, choice Choic
 	if method == nil || method.Window < 1 || method.Class > uint8(iterator.ClassKeyset) {
 		return false
 	}
-	planned.Schema, planned.PinsSettings, planned.ScopeHash = r.selectFields(profile), true, profile.ScopeHash
-	planned.PushesWholeFilter, planned.HasPreciseTimes = profile.PushesAll, profile.HasPreciseTimes
+	planned.Schema, planned.ScopeHash = r.selectFields(profile), profile.ScopeHash
+	planned.KeyRules = selectKeyRules(profile.HasPreciseTimes)
 	planned.Method, planned.Window, planned.FixedPageSize = method.getMethod(), method.Window, method.FixedPageSize
 	planned.MaxCursorBytes, planned.MaxIDBytes = method.MaxCursorBytes, method.MaxIDBytes
 	planned.FormatHash = r.plan.addSettingHashes(uint64(method.CursorHash), planned, &source.SettingHashes{

@@ -52,10 +52,6 @@ var sourceColumns = []sourceColumn{
 var trailingColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.MaxFileMemoryBytes }, func(s *plan.Source, value int) { s.MaxFileMemoryBytes = value }},
 	{func(s *plan.Source) int { return s.MaxFileBytes }, func(s *plan.Source, value int) { s.MaxFileBytes = value }},
-	{
-		func(s *plan.Source) int { return packFlags(s.HasPreciseTimes) },
-		func(s *plan.Source, value int) { s.HasPreciseTimes = value != 0 },
-	},
 	{func(s *plan.Source) int { return s.MaxTextBytes }, func(s *plan.Source, value int) { s.MaxTextBytes = value }},
 	{func(s *plan.Source) int { return s.ScopeHash }, func(s *plan.Source, value int) { s.ScopeHash = value }},
 }
@@ -70,11 +66,14 @@ func newFormatHashColumn(shift int) sourceColumn {
 // sourceOrders lists the orders of a source by the value that a token stores.
 var sourceOrders = []source.Order{source.OrderSource, source.OrderNewest, source.OrderOldest}
 
-// appendMethod appends the method of a source but for its cursor type, and PinsSettings. The field of a time order is implied.
+// keyRules lists the rules of a source by the value that a token stores.
+var keyRules = []source.KeyRules{source.KeyRulesCurrent, source.KeyRulesTruncatedTime, source.KeyRulesFormat3, source.KeyRulesFormat1}
+
+// appendMethod appends the method of a source but for its cursor type, and its KeyRules. The field of a time order is implied.
 func appendMethod(buffer []byte, planned *plan.Source) []byte {
 	method := &planned.Method
 	packed := slices.Index(sourceOrders, method.Order)<<4 | int(method.Class)<<2 | packFlags(method.HasKey, method.Ordering.IsDescending)
-	buffer = appendInteger(buffer, packFlags(planned.PinsSettings)*len(sourceOrders)<<4+packed)
+	buffer = appendInteger(buffer, slices.Index(keyRules, planned.KeyRules)*len(sourceOrders)<<4+packed)
 	if method.Order != source.OrderSource {
 		return buffer
 	}
@@ -83,8 +82,8 @@ func appendMethod(buffer []byte, planned *plan.Source) []byte {
 
 func (r *textReader) readMethod(planned *plan.Source) {
 	method, methodCount := &planned.Method, len(sourceOrders)<<4
-	packed := r.readInteger(2 * methodCount)
-	planned.PinsSettings = packed >= methodCount
+	packed := r.readInteger(len(keyRules) * methodCount)
+	planned.KeyRules = keyRules[packed/methodCount]
 	packed %= methodCount
 	method.Order, method.Class, method.HasKey = sourceOrders[packed>>4], iterator.Class(packed>>2&3), packed&1 != 0
 	method.Ordering = plan.GetTimeOrdering(method.Order)
@@ -112,8 +111,7 @@ func appendPlanHeader(buffer []byte, walkPlan *plan.Plan) []byte {
 	grammarIndex := int(max(walkPlan.Query.GetGrammar(), query.Grammar1) - query.Grammar1)
 	buffer = appendInteger(buffer, grammarIndex*len(orders)+slices.Index(orders, walkPlan.Order))
 	return appendInteger(buffer, packFlags(
-		walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially, walkPlan.IsFormat1, walkPlan.IsFormat2,
-		walkPlan.UsesCatalog))
+		walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially, walkPlan.IsFormat1, walkPlan.UsesCatalog))
 }
 
 // readPlanHeader returns a plan without sources.
@@ -125,7 +123,7 @@ func (r *textReader) readPlanHeader() (*plan.Plan, error) {
 	}
 	walkPlan.Order = orders[packed%len(orders)]
 	walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially = flags&1 != 0, flags&2 != 0, flags&4 != 0
-	walkPlan.IsFormat1, walkPlan.IsFormat2, walkPlan.UsesCatalog = flags&8 != 0, flags&16 != 0, flags&32 != 0
+	walkPlan.IsFormat1, walkPlan.UsesCatalog = flags&8 != 0, flags&16 != 0
 	var err error
 	if walkPlan.Query, err = (query.Grammar1 + query.Grammar(packed/len(orders))).Parse(walkPlan.QueryText); err != nil {
 		return nil, fmt.Errorf("%w: parse query: %w", errMalformed, err)

@@ -20,7 +20,7 @@ const format1AnchorLength = 4
 // assignFormat1Method derives the method of planned, but for the class of a keyset.
 func assignFormat1Method(planned *plan.Source, order source.Order) {
 	method := &planned.Method
-	method.Order = order
+	method.Order, planned.KeyRules = order, source.KeyRulesFormat1
 	if order != source.OrderSource {
 		method.Ordering = plan.GetTimeOrdering(order)
 	} else if planned.MaxIDBytes > 0 {

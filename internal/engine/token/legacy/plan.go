@@ -117,7 +117,11 @@ var trailingColumns = []column{
 	func(_ *plan.Source, settings *gatewaySettings, value int) { settings.markerPageSize = value },
 	func(s *plan.Source, _ *gatewaySettings, value int) { s.MaxFileBytes = value },
 	// The other bits say where the walk had inferred its rows without a time to be.
-	func(s *plan.Source, _ *gatewaySettings, value int) { s.HasPreciseTimes = value&2 != 0 },
+	func(s *plan.Source, _ *gatewaySettings, value int) {
+		if hasPreciseTimes := value&2 != 0; hasPreciseTimes && s.KeyRules == source.KeyRulesCurrent {
+			s.KeyRules = source.KeyRulesTruncatedTime
+		}
+	},
 	func(s *plan.Source, _ *gatewaySettings, value int) { s.MaxTextBytes = value },
 	func(s *plan.Source, _ *gatewaySettings, value int) { s.ScopeHash = value },
 }
@@ -151,7 +155,10 @@ func (w *Walk) readColumns(reader *planReader) {
 func (r *planReader) readMethod(planned *plan.Source) {
 	const orderCount, methodCount = 3, 3 << 4
 	method, packed := &planned.Method, r.readInteger(2*methodCount)
-	planned.PinsSettings, packed = packed >= methodCount, packed%methodCount
+	if pinsSettings := packed >= methodCount; !pinsSettings {
+		planned.KeyRules = source.KeyRulesFormat3
+	}
+	packed %= methodCount
 	method.Order = [orderCount]source.Order{source.OrderSource, source.OrderNewest, source.OrderOldest}[packed>>4]
 	method.Class, method.HasKey, method.Ordering = iterator.Class(packed>>2&3), packed&1 != 0, plan.GetTimeOrdering(method.Order)
 	if method.Order == source.OrderSource {

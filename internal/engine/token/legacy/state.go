@@ -59,11 +59,15 @@ func (r *stateReader) readState() {
 		r.readNavigation()
 	}
 	r.readTurn()
-	r.Plan.IsFormat2 = r.version == 2 || r.version == 3 && r.Plan.IsFormat1
+	// The releases of formats 2 and 3 applied their key rules to every walk that they continued.
+	hasFormat3Keys := r.version > 1
 	if r.version >= 4 {
-		r.Plan.IsFormat2, r.hasStreamFormats = r.ReadBool(), r.ReadBool()
+		hasFormat3Keys, r.hasStreamFormats = r.ReadBool(), r.ReadBool()
 	}
 	for index := range sourceCount {
+		if planned := &r.Plan.Sources[index]; planned.KeyRules == source.KeyRulesFormat1 && hasFormat3Keys {
+			planned.KeyRules = source.KeyRulesFormat3
+		}
 		r.readSource(&r.Plan.Sources[index], &r.State.Sources[index], &r.positions[index])
 	}
 	if !r.IsAtEnd() {

@@ -149,11 +149,14 @@ func readRows(t *testing.T, url string, request api.SearchRequest, minRowCount i
 		if err != nil {
 			return nil, "", fmt.Errorf("page %d, after %d rows: %w", pageCount, len(fingerprints)/fingerprintLength, err)
 		}
-		if first == nil {
-			first = page
+		if first == nil && page.StopReason == api.StopRecovering && len(page.Rows) == 0 { // A previous page must keep its size.
+			request = api.SearchRequest{PageToken: page.NextPageToken}
+			continue
 		}
+		isFirst := first == nil
+		first = cmp.Or(first, page)
 		fingerprints += formatFingerprints(page.Rows)
-		if page.NextPageToken == "" || pageCount > 0 && len(fingerprints)/fingerprintLength >= minRowCount {
+		if page.NextPageToken == "" || !isFirst && len(fingerprints)/fingerprintLength >= minRowCount {
 			return first, fingerprints, nil
 		}
 		request = api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(pageSize)}

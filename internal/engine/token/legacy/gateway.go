@@ -41,7 +41,7 @@ func ConvertGatewayPosition(stored iterator.Continuation, upstream *Upstream) (G
 		return GatewayStart{}, errChanged
 	}
 	if start, isFound := upstream.convertCursor(&decoded); isFound {
-		return start, nil
+		return upstream.recountRows(start, &decoded)
 	}
 	if upstream.isGateway() {
 		decoded.cursor = nil
@@ -138,6 +138,22 @@ func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position,
 	} else {
 		start.Continuation = decoded.convert(&start.Method)
 	}
+}
+
+// recountRows returns converted, the content of the cursor of stored, with the true count of its rows. The first release
+// did not count the rows of a source with its own keyset cursors, and later ones went on from zero. A resume needs the
+// count once a token has dropped the source's cursor.
+func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) (GatewayStart, error) {
+	definition := u.Define(converted.Method, converted.IsGuarded)
+	isKeyless := definition.Class != iterator.ClassKeyset && !definition.HasKey
+	if !definition.KeepsSourceOrder || !definition.HasStableCursors() || !isKeyless || converted.IsAtEnd || u.isGateway() {
+		return converted, nil
+	}
+	recounted := u.newStart(converted.Method, iterator.Continuation{})
+	if isFound, err := u.passConsumedRows(&recounted, stored); isFound || err != nil {
+		return recounted, err
+	}
+	return converted, nil
 }
 
 // restart returns the point before the ties of stored, which it marks.

@@ -236,7 +236,10 @@ func (r *RangeIterator) acceptRangeReply(due *keyRange, reply *Reply) {
 		r.abandonRange(due)
 		return
 	}
-	batch.ByteCount, due.byteCount, due.spacing, due.isFinished = due.byteCount, 0, batch.Spacing, batch.IsLast
+	batch.ByteCount, due.byteCount, due.spacing, due.isFinished = due.byteCount, 0, 0, batch.IsLast
+	if batch.Spacing > 1 { // Rows that all tie give the least value.
+		due.spacing = batch.Spacing
+	}
 	queued := rangeBatch{Batch: batch, end: due.getProof().keyedPosition, isRanged: due.lastRead != nil && due.lastRead.StartKey.HasValue()}
 	due.batches = append(due.batches, queued)
 }

@@ -35,7 +35,9 @@ func (r *RangeIterator) TakeBatch() (*Batch, error) {
 	case endsRanges:
 		r.passEndOfRanges(head, &next)
 	case next.IsLast:
-		next.IsLast, next.LowerBound, r.ranges = false, maxKey(next.LowerBound, head.bound), r.ranges[1:]
+		if next.IsLast, r.ranges = false, r.ranges[1:]; head.isOptional {
+			next.LowerBound = maxKey(next.LowerBound, head.bound)
+		}
 	}
 	r.progress.LowerBound, r.progress.HasEnded = next.LowerBound, next.IsLast
 	return next.Batch, r.leaveFormerLead(next.Batch)

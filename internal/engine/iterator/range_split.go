@@ -73,7 +73,6 @@ func (k *keyRange) addDebt(debt float64, batch *Batch) float64 {
 // addBatch learns from batch, which head has read and which follows the position of stream.
 func (s *splitter) addBatch(stream *RangeIterator, head *keyRange, batch *Batch) {
 	if !stream.rules.seeks {
-		s.spacing = cmp.Or(batch.Spacing, s.spacing)
 		return
 	}
 	if _, hasRead := batch.Resumer.(*cursorResumer); hasRead {

@@ -46,7 +46,7 @@ func (s *SequentialIterator) PlanReads(demand Demand) []*Read {
 func (s *SequentialIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	batch, err := s.reader.acceptReply(reply)
 	if batch != nil {
-		batch.EarlierTieCount = UnknownTieCount
+		batch.EarlierTieCount, batch.Spacing = UnknownTieCount, 0 // The merge asks only a seekable stream by keys.
 		s.progress.AddBatch(batch)
 		s.addReversal(batch)
 	}

@@ -214,6 +214,7 @@ func TestUnsortedSourceIsRejected(t *testing.T) {
 
 func TestRowsWithoutATimeMaySortAsTheNewest(t *testing.T) {
 	sources := newTestSources(2, 30, func(int, *testSource) {})
+	sources[0].capabilities.NullKeys = source.NullKeysLast
 	for index := 10; index < 30; index++ {
 		sources[0].rows[index].time = time.Time{}
 	}
@@ -230,6 +231,7 @@ func TestRowsWithoutATimeMaySortAsTheNewest(t *testing.T) {
 func TestAnyNumberOfRowsWithoutATimeKeepsTheOrder(t *testing.T) {
 	// The first source sorts them as its newest, and the second has no others.
 	sources := newTestSources(3, 2500, makeIDsDistinct)
+	sources[0].capabilities.NullKeys, sources[1].capabilities.NullKeys = source.NullKeysLast, source.NullKeysFirst
 	for index := range 2500 {
 		if sources[1].rows[index].time = (time.Time{}); index >= 100 {
 			sources[0].rows[index].time = time.Time{}

@@ -73,6 +73,10 @@ func newRandomSource(random *rand.Rand, name string, maxRows, maxCursorBytes int
 			created.rangeMargin = pick(random, 0, step, 30*step, 100_000*time.Hour)
 		}
 	}
+	capabilities.NullKeys = source.NullKeysFirst
+	if len(capabilities.Schema) == 2 && len(created.rows)%2 == 0 { // It has no range on the time.
+		capabilities.NullKeys = source.NullKeysUndeclared
+	}
 	created.setPushdown(pick(random, query.PushdownExact, query.PushdownInexact, query.PushdownNone))
 	created.setCursorBytes(min(pick(random, 8, 24, 255, 1000), maxCursorBytes))
 	if capabilities.CursorType != source.CursorPageNumber && random.IntN(4) == 0 {

@@ -111,9 +111,9 @@ func (l *anchorLocator) locateByID() location {
 // updateRowCount makes rowCount the index of cut in the stream, if that is known.
 func (l *anchorLocator) updateRowCount(cut int) {
 	switch {
-	case l.contract.IsAddressable() || l.start == startOfSelection:
+	case l.contract.IsAddressable() || l.start == startOfSelection && l.maxRank == 0:
 		l.rowCount = max(l.firstIndex+int64(cut), 1)
-	case l.isWholeSearch:
+	case l.isWholeSearch && (l.maxRank == 0 || l.getShift(cut) > 0): // In a cycle the epochs of the ranks must keep growing.
 		l.rowCount = max(l.rowCount+l.getShift(cut), 1)
 	}
 }

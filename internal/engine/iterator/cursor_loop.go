@@ -30,10 +30,11 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 	// A row that an edit has moved can start the reply too, which only a proof with keys notices.
 	canTrustShift := r.hint.stage != stageNone || r.proof.canCompareRows()
 	advances := sharedIndex >= 0 && (findHash(rows, later[len(later)-1].Hash) < 0 || !read.reply.NextCursor.Valid)
-	if advances && sharedIndex == 0 && r.contract.HasKey && !r.proof.hasStableOrder() {
-		return r.retry() // Unread ties may have moved before all rows of the buffer, which would leave no sign of them.
+	// A source that ignores its cursors repeats the whole buffer, and seems to advance with a growing limit.
+	if sharedIndex == 0 && len(rows) > 1 || r.attempts.retryCount >= maxRetries/2 {
+		advances = false
 	}
-	if advances && canTrustShift {
+	if advances && canTrustShift && (sharedIndex > 0 || r.proof.hasStableOrder()) {
 		return r.joinReply(read, sharedIndex)
 	}
 	first := sharedIndex
@@ -44,7 +45,7 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 		switch isTie := r.contract.HasKey && rows[len(rows)-1].Key == later[0].Key; {
 		case !isReproduced:
 			return r.passShift(read, sharedIndex)
-		case advances:
+		case advances: // Some sources start each reply with the last row of the previous one.
 			return r.joinReply(read, sharedIndex)
 		case sharedIndex >= 0 || !isTie || findHash(later, rows[len(rows)-1].Hash) >= 0:
 			return nil, newLeadBackError()
@@ -56,7 +57,9 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 // passShift continues after rows have arrived between the buffer and the reply of read. A search goes on from that reply,
 // since it would not end if each retry met such a shift.
 func (r *cursorReader) passShift(read *pendingRead, sharedIndex int) (*Batch, error) {
-	if r.hint.stage == stageNone || r.attempts.retryCount < maxRetries/2 || sharedIndex < 0 {
+	// Unread ties may have moved before all rows of the buffer, which would leave no sign of them.
+	mayHideTies := sharedIndex == 0 && !r.proof.hasStableOrder()
+	if r.hint.stage == stageNone || sharedIndex < 0 || mayHideTies {
 		return r.retry()
 	}
 	return r.joinReply(read, sharedIndex)

@@ -16,6 +16,8 @@ const (
 	maxJoinLookahead, shortJoinLookahead = 32, 2
 	// maxJoinSearchReplies bounds the depth at which a join that no lookahead has decided is checked by a search.
 	maxJoinSearchReplies = 256
+	// maxUnkeyedLookahead bounds the replies that are read after a doubtful join among rows without a key.
+	maxUnkeyedLookahead = 64
 	// maxRankLookahead bounds the replies in which a row that has come twice is expected a third time.
 	maxRankLookahead = 128
 )
@@ -59,6 +61,9 @@ const (
 func (r *cursorReader) checkRepeats(read *pendingRead, located proof, found *location, then func() (*Batch, error)) (*Batch, error) {
 	detector, isDetector := located.(repeatDetector)
 	reply, rows := read.reply, r.buffer.rows[found.cut:]
+	if mixed, isMixed := located.(*mixedProof); isMixed && found.cut > 0 && len(rows) == len(reply.Rows) && len(rows) > 0 {
+		return r.checkUnkeyedJoin(reply, mixed, then)
+	}
 	if !isDetector || len(rows) == 0 {
 		return then()
 	}
@@ -112,6 +117,26 @@ func (r *cursorReader) lookAheadOfJoin(reply *Reply, detector repeatDetector, ra
 		rating = detector.rateJoin(ahead.firstRows, !ahead.last.NextCursor.Valid)
 		isAffordable := consumedCount <= maxJoinSearchReplies*r.getMaxLimit()
 		return then(rating != joinIsSuspect && result != lookaheadRecurred && (result != lookaheadExhausted || !isAffordable))
+	})
+}
+
+// checkUnkeyedJoin continues with then unless reply, which starts at the position, leads back among rows whose keys do
+// not show that. It then reads on until a key does, or a row comes again.
+func (r *cursorReader) checkUnkeyedJoin(reply *Reply, position *mixedProof, then func() (*Batch, error)) (*Batch, error) {
+	earlier := r.buffer.rows[:len(r.buffer.rows)-len(reply.Rows)]
+	if r.contract.IsAddressable() || !position.doubtsJoin(&earlier[len(earlier)-1], &reply.Rows[0]) {
+		return then()
+	}
+	ahead := newLookahead(r, reply, earlier)
+	canContinue := func(last *Reply) bool { return position.compareKeys(last.Rows) == 0 }
+	return ahead.run(maxUnkeyedLookahead, canContinue, func(result lookaheadResult) (*Batch, error) {
+		switch {
+		case result != lookaheadRecurred && position.compareKeys(ahead.last.Rows) >= 0:
+			return then()
+		case r.attempts.retryCount < loopRereadCount:
+			return r.retry()
+		}
+		return nil, newLeadBackError()
 	})
 }
 

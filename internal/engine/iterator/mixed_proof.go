@@ -169,6 +169,26 @@ func (p *mixedProof) leadsBack(earlier, later *ScannedRow) bool {
 	return earlier.Key.HasValue() && later.Key.HasValue() && p.keyed.leadsBack(earlier, later)
 }
 
+// doubtsJoin reports whether later may be a consumed row although no key shows that. It starts the reply after earlier,
+// the last consumed row.
+func (p *mixedProof) doubtsJoin(earlier, later *ScannedRow) bool {
+	if earlier.Key.HasValue() != later.Key.HasValue() {
+		return !later.Key.HasValue() || later.Key == p.keyed.key
+	}
+	plain := keyedProof{keyedPosition: p.keyed.keyedPosition, rules: p.plainRules}
+	return !later.Key.HasValue() && plain.isIDBefore(later.ID, earlier.ID)
+}
+
+// compareKeys compares the first key among rows that differs from that of the position with the latter, or returns 0.
+func (p *mixedProof) compareKeys(rows []ScannedRow) int {
+	for index := range rows {
+		if key := rows[index].Key; key.HasValue() && key != p.keyed.key {
+			return key.Compare(p.keyed.key)
+		}
+	}
+	return 0
+}
+
 func (p *mixedProof) prepareRows(rows []ScannedRow, _ selection) (rowCount int, _ error) {
 	if index := findKeyDecrease(rows); index >= 0 {
 		return 0, newOrderError(p.plainRules.Contract, index)
@@ -232,6 +252,9 @@ func (p *mixedProof) locate(rows *window) (location, error) {
 		return missed, newLeadBackError()
 	}
 	completed, runStart := p.completeWindow(rows)
+	if index := p.keyed.findAnchor(rows.rows[:runStart]); p.trailCount > 0 && index >= 0 && int64(index+1) == rows.expectedCut {
+		return missed, newLeadBackError() // A smaller key follows the anchor, which has none.
+	}
 	p.selectRules(slices.ContainsFunc(rows.rows, lacksKey))
 	defer p.selectRules(false)
 	before := p.keyed

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
@@ -76,7 +77,7 @@ func TestCatalogRestoresThePlanOfTheFirstPage(t *testing.T) {
 			opened.Plan.GetMergePlan()
 			require.Len(t, opened.Plan.Sources, 500)
 			for index, expected := range created.Plan.Sources {
-				expected.Fallbacks = nil
+				expected.Fallbacks, expected.IsCurrent = nil, true
 				require.Equal(t, expected, opened.Plan.Sources[index])
 			}
 		}
@@ -215,6 +216,48 @@ func TestOlderStaleAndForeignCatalogsAreRefused(t *testing.T) {
 		_, err := search(t, newCatalogEngine(t, sources, current.catalog), request)
 		requireProblem(t, err, current.code, current.detail)
 	}
+}
+
+// findNamesWithOneHash returns two names that a node without a catalog refuses together.
+func findNamesWithOneHash() (first, second string) {
+	nameByHash := map[uint64]string{}
+	for index := 0; ; index++ {
+		name := generateWord(index)
+		hash := xxh3.HashString(name) % (1 << 24)
+		if nameByHash[hash] != "" {
+			return nameByHash[hash], name
+		}
+		nameByHash[hash] = name
+	}
+}
+
+func TestNamesWithOneHashAreDistinguishedByTheCatalog(t *testing.T) {
+	t.Parallel()
+	sources := federationShape{sourceCount: 120, rowCount: 2400, hasEqualSizes: true}.generate(newRandom(1))
+	for _, each := range sources {
+		each.capabilities.SettingHashes, each.capabilities.CursorFormat, each.capabilities.MaxPageSize = nil, "", 100
+	}
+	added := sources[1]
+	sources[0].name, added.name = findNamesWithOneHash()
+	slices.SortFunc(sources, func(left, right *testSource) int { return strings.Compare(left.name, right.name) })
+	earlier := slices.DeleteFunc(slices.Clone(sources), func(each *testSource) bool { return each == added })
+	earlierNode, request := newTestEngine(t, earlier), api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(500)}
+	_, next := readPages(t, earlierNode, request, 1)
+
+	node := newCatalogEngine(t, sources, updateCatalog(t, updateCatalog(t, nil, earlier), sources))
+	requireSameNames(t, requireWalk(t, earlierNode, next), requireWalk(t, node, next))
+	requireSameNames(t, mergeReference(sources, requireOpened(t, node, request).token.Plan), requireWalk(t, node, request))
+}
+
+func TestTermReportOfALargeSearchReadsTheFieldsOfItsTerms(t *testing.T) {
+	t.Parallel()
+	sources, node := newLargeFederation(t, federationShape{sourceCount: 300, rowCount: 900, hasEqualSizes: true}, 1)
+	request := api.SearchRequest{Query: "*", Order: api.OrderNewest, Terms: []string{"text:zebra", "text:horse"}}
+	lines, err := runCount(t, node, request, 0)
+	require.NoError(t, err)
+	requireCounts(t, sources, lines)
+	terms := lines[len(lines)-1].CountsByTerm
+	require.Equal(t, []int64{900, 0}, []int64{terms[0].Count, terms[1].Count})
 }
 
 func TestCountOfAThousandSourcesContinuesFromACheckpoint(t *testing.T) {

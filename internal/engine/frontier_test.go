@@ -54,6 +54,52 @@ func TestThousandSourcesGiveTheReferenceOrder(t *testing.T) {
 	}
 }
 
+// A walk keeps its frontier, so a few sources of the model can have one.
+func TestChangesAroundAFrontier(t *testing.T) {
+	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
+		sources := make([]*modelSource, pick(random, 1, 3, 8))
+		for index := range sources {
+			sources[index] = newModelSource(random, 20+180/len(sources), true)
+			sources[index].changesLeft = pick(random, 0, 3, 30)
+		}
+		federation := newModelFederation(t, sources)
+		opened := requireOpened(t, federation.node, api.SearchRequest{Query: matchQuery, Order: pick(random, allOrders[1:]...)})
+		opened.token.State.HasFrontier = true
+		text, err := opened.seal(opened.token.State)
+		require.NoError(t, err)
+		federation.checkWalk(t, random, api.SearchRequest{PageToken: text})
+	})
+}
+
+func TestExportOfAThousandSourcesContinuesFromEachCheckpoint(t *testing.T) {
+	for _, order := range allOrders {
+		t.Run(string(order), func(t *testing.T) {
+			t.Parallel()
+			shape := mixedShape
+			shape.rowCount, shape.sequentialCount = 12_000, 20
+			sources, node := newLargeFederation(t, shape, 1)
+			request := api.SearchRequest{Query: matchQuery, Order: order}
+			expected := mergeReference(sources, requireOpened(t, node, request).token.Plan)
+			var names []string
+			for request.Query+request.PageToken != "" {
+				rowCount, nextToken := len(names), ""
+				var later []string
+				require.NoError(t, node.Export(t.Context(), Caller{}, &request, func(page *Page) error {
+					require.LessOrEqual(t, len(page.NextPageToken), api.MaxTokenLength)
+					if later = append(later, listRowNames(page.Rows)...); len(names) < rowCount+3000 {
+						names, nextToken = append(names, listRowNames(page.Rows)...), page.NextPageToken
+					}
+					return nil
+				}))
+				requireSameNames(t, expected[rowCount:], later)
+				if request = (api.SearchRequest{PageToken: nextToken}); len(names) == len(expected) {
+					break
+				}
+			}
+		})
+	}
+}
+
 // The rows of each scan exceed what a page may consume, and many of them tie.
 func TestScansOfManySourcesAdvance(t *testing.T) {
 	t.Parallel()

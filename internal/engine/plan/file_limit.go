@@ -34,7 +34,7 @@ func (p *Plan) FindMissingLimits(index int, connector source.Connector, limit *s
 	dependsOnLimit := func(field query.Field) bool {
 		return selectContentLimits(limit, []string{field.Name}) != ContentLimits{}
 	}
-	if limit != nil && planned.ContentLimits == (ContentLimits{}) && slices.ContainsFunc(planned.Schema, dependsOnLimit) {
+	if limit != nil && !p.UsesCatalog && planned.ContentLimits == (ContentLimits{}) && slices.ContainsFunc(planned.Schema, dependsOnLimit) {
 		missing = p.buildSource(Input{Name: planned.Name, Connector: connector}).ContentLimits
 	}
 	return missing

@@ -21,6 +21,9 @@ func GetPositionFormat(capabilities *source.Capabilities, method iterator.Method
 // key does not depend on. It then pins the new size, and the caller must drop the position's cursors.
 func (p *Plan) AdoptPageSize(index int, capabilities *source.Capabilities) bool {
 	planned := &p.Sources[index]
+	if planned.IsCurrent {
+		return false
+	}
 	prefix := GetPositionFormat(capabilities, planned.Method)
 	if prefix == capabilities.CursorFormat || p.hashFormat(planned, capabilities) == planned.FormatHash {
 		return false

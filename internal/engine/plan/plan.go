@@ -69,6 +69,8 @@ type Source struct {
 	// match, and before token format 4.
 	MaxFileMemoryBytes int
 	ContentLimits
+	// IsCurrent is true if the catalog shows that the source is configured as it was planned. It saves the checks of that.
+	IsCurrent bool
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -302,6 +304,9 @@ func (p *Plan) selectConnector(index int, connector source.Connector) source.Con
 // source at index.
 func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *source.Capabilities) *source.Error {
 	planned := &p.Sources[index]
+	if planned.IsCurrent {
+		return nil
+	}
 	method := &planned.Method
 	if failure := cmp.Or(checkFields(planned.Schema, capabilities), planned.CheckFileLimit(capabilities.FileLimit)); failure != nil {
 		return failure

@@ -29,7 +29,7 @@ type Profile struct {
 	PushdownHashes  map[string]uint64 `json:"pushdown_hashes,omitempty"`
 	ScopeHash       int               `json:"scope_hash,omitempty"`
 	ExtraRowCost    int               `json:"extra_row_cost,omitempty"`
-	PushesAll       bool              `json:"pushes_all,omitempty"`
+	IsSortable      bool              `json:"sortable,omitempty"`
 	HasPreciseTimes bool              `json:"precise_times,omitempty"`
 }
 
@@ -68,13 +68,13 @@ func NewProfile(connector source.Connector) *Profile {
 	capabilities := connector.Capabilities()
 	profile := &Profile{
 		ScopeHash: hashScope(&capabilities), ExtraRowCost: max(capabilities.RowCost-1, 0),
-		PushesAll: capabilities.AppliesWholeFilter,
+		IsSortable:      capabilities.Sortable,
 		HasPreciseTimes: supportsPreciseTimes(&capabilities), FileLimit: normalizeFileLimit(capabilities.FileLimit),
 	}
 	for _, field := range capabilities.Schema {
 		profile.Fields = append(profile.Fields, profileField{field.Name, uint8(field.Type), uint8(field.Pushdown), uint8(field.Traits)})
 	}
-	shape, _ := json.Marshal([]any{profile.Fields, profile.PushesAll, capabilities.ConjunctionsOnly}) // These types always encode.
+	shape, _ := json.Marshal([]any{profile.Fields, capabilities.AppliesWholeFilter, capabilities.ConjunctionsOnly}) // These types always encode.
 	profile.Shape = xxh3.Hash(shape)
 	if hashes := capabilities.SettingHashes; hashes != nil {
 		profile.CommonHash, profile.TimeOrdersHash = hashes.Common, hashes.TimeOrders

@@ -114,14 +114,14 @@ func (r *textReader) readCatalogPlan(walkPlan *plan.Plan, directory *Directory) 
 		walkPlan.Query = directory.extendQuery(parsed)
 		defer func() { walkPlan.Query = parsed }()
 	}
-	if r.hasFailed || !decoded.restoreSources(walkPlan, codes, values) {
+	if r.hasFailed || !decoded.restoreSources(walkPlan, codes, values, directory) {
 		return nil, errMalformed
 	}
 	return decoded, nil
 }
 
 // restoreSources sets the sources of walkPlan and of c, and reports whether there are any and all are valid.
-func (c *catalogPlan) restoreSources(walkPlan *plan.Plan, codes []int, values []catalogSource) bool {
+func (c *catalogPlan) restoreSources(walkPlan *plan.Plan, codes []int, values []catalogSource, directory *Directory) bool {
 	sourceCount := 0
 	for _, code := range codes {
 		sourceCount += min(code, 1)
@@ -139,7 +139,7 @@ func (c *catalogPlan) restoreSources(walkPlan *plan.Plan, codes []int, values []
 		if member.Profile == nil || !restorer.RestoreSource(planned, member.Profile, each.Choice) {
 			return false
 		}
-		planned.Name, c.sources = member.Name, append(c.sources, each)
+		planned.Name, planned.IsCurrent, c.sources = member.Name, directory.isCurrent[member.Profile], append(c.sources, each)
 	}
 	return sourceCount > 0
 }

@@ -21,6 +21,8 @@ type Directory struct {
 	// catalog may be nil. staleNames lists, in order, the configured sources whose settings its latest revision lacks.
 	catalog    *catalog.Catalog
 	staleNames []string
+	// isCurrent holds the profiles of the other configured sources in that revision.
+	isCurrent map[*plan.Profile]bool
 	// extendQuery, if not nil, replaces the query of a plan before the fields that it reads are selected.
 	extendQuery func(*query.Query) *query.Query
 }
@@ -52,10 +54,16 @@ func NewCatalogDirectory(inputs []plan.Input, sourceCatalog *catalog.Catalog) (*
 		return directory, err
 	}
 	difference := sourceCatalog.Compare(plan.BuildProfiles(inputs))
-	return &Directory{
-		namesByHash: indexOldestNames(names, sourceCatalog), allNames: names, allEncoded: encodeNames(names), connectorByName: connectorByName,
-		catalog: sourceCatalog, staleNames: slices.Sorted(slices.Values(slices.Concat(difference.Added, difference.Changed))),
-	}, nil
+	directory := &Directory{
+		namesByHash: indexOldestNames(names, sourceCatalog), allNames: names, allEncoded: encodeNames(names),
+		connectorByName: connectorByName, catalog: sourceCatalog, isCurrent: make(map[*plan.Profile]bool, len(names)),
+		staleNames: slices.Sorted(slices.Values(slices.Concat(difference.Added, difference.Changed))),
+	}
+	for _, member := range sourceCatalog.GetLatest().GetMembers() {
+		_, isStale := slices.BinarySearch(directory.staleNames, member.Name)
+		directory.isCurrent[member.Profile] = !isStale && connectorByName[member.Name] != nil
+	}
+	return directory, nil
 }
 
 // indexOldestNames gives a hash that several of names have to the one that sourceCatalog had before the others, or to none.
@@ -98,7 +106,7 @@ func (d *Directory) hasAmbiguousName(walkPlan *plan.Plan) bool {
 // findChoice returns the choice of planned, a source of walkPlan, unless the catalog lacks its present settings.
 func (d *Directory) findChoice(walkPlan *plan.Plan, planned *plan.Source) (_ plan.Choice, isFound bool) {
 	profile := d.catalog.GetLatest().FindProfile(planned.Name)
-	if _, isStale := slices.BinarySearch(d.staleNames, planned.Name); isStale || profile == nil {
+	if !d.isCurrent[profile] {
 		return plan.Choice{}, false
 	}
 	return profile.FindChoice(walkPlan, planned)

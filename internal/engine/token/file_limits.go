@@ -5,9 +5,6 @@ import "github.com/fedsearch/fedsearch/internal/engine/plan"
 // RecordFileLimits sets plan.Source.ContentLimits of the sources in limitByIndex, unless that would take space from a later position.
 // It reports whether it has changed t.
 func (t *Token) RecordFileLimits(limitByIndex map[int]plan.ContentLimits) bool {
-	if t.Plan.UsesCatalog {
-		return false
-	}
 	recorded := *t
 	for index, limit := range limitByIndex {
 		t.Plan.Sources[index].ContentLimits = limit

@@ -3,18 +3,17 @@ package token
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/engine/position"
-	"github.com/fedsearch/fedsearch/internal/engine/scan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -29,11 +28,11 @@ func generateText(random *rand.Rand, characters string, length int) string {
 
 const letters = "abcdefghijklmnopqrstuvwxyz"
 
-func generateMethod(random *rand.Rand, order source.Order) scan.Method {
-	method := scan.Method{Order: order, Layout: position.Layout{Class: position.Class(random.IntN(4)), CursorType: source.CursorType(random.IntN(4))}}
-	if method.HasKey = method.Class == position.Seekable || method.Class == position.Ordered && order != source.OrderSource; order != source.OrderSource {
+func generateMethod(random *rand.Rand, order source.Order) iterator.Method {
+	method := iterator.Method{Order: order, Class: iterator.Class(random.IntN(4)), CursorType: source.CursorType(random.IntN(4))}
+	if method.HasKey = method.Class == iterator.ClassSeekable || method.Class == iterator.ClassOrdered && order != source.OrderSource; order != source.OrderSource {
 		method.Ordering = plan.GetTimeOrdering(order)
-	} else if method.Class == position.Ordered || method.Class == position.Seekable {
+	} else if method.Class == iterator.ClassOrdered || method.Class == iterator.ClassSeekable {
 		method.Ordering = source.Ordering{Field: "number", IsDescending: random.IntN(2) == 0}
 	}
 	return method
@@ -50,7 +49,7 @@ func generatePlan(random *rand.Rand) *plan.Plan {
 			Schema:         query.Schema{{Name: "text", Type: query.Text, Pushdown: query.Pushdown(random.IntN(3)), Traits: query.Traits(random.IntN(4))}},
 			MaxCursorBytes: 1 + random.IntN(maxCursorBytes),
 		}
-		if planned.Method.Class == position.Ordered && !planned.Method.HasKey {
+		if planned.Method.Class == iterator.ClassOrdered && !planned.Method.HasKey {
 			planned.MaxIDBytes = 1 + random.IntN(40)
 		}
 		walkPlan.Sources[index] = planned
@@ -58,39 +57,91 @@ func generatePlan(random *rand.Rand) *plan.Plan {
 	return walkPlan
 }
 
-func generateHistory(random *rand.Rand) position.History {
-	return position.History(generateText(random, "\x00\x01\x07\x08\x0e\x0f", random.IntN(position.MaxHistoryLength+1)>>random.IntN(12)))
+func generateHistory(random *rand.Rand) string {
+	return generateText(random, "\x00\x01\x07\x08\x0e\x0f", random.IntN(iterator.MaxHistoryLength+1)>>random.IntN(12))
 }
 
-// generateWorstState returns a state in which every field takes as many bits as worstSizing allows.
+// generateContinuation returns one after count rows or ties with key, with the longest cursor of planned.
+func generateContinuation(random *rand.Rand, planned *plan.Source, key iterator.Key, count int64) iterator.Continuation {
+	cursor, lastID := generateText(random, "0123456789", planned.MaxCursorBytes*2408/1000), strings.Repeat("\xff", planned.MaxIDBytes)
+	cursorState := iterator.CursorState{Cursor: source.NewCursor(cursor), Skip: 1 << 27}
+	if planned.Method.IsAddressable() {
+		cursorState.Cursor = source.Cursor{}
+	}
+	switch isMarked := random.IntN(2) == 0; {
+	case planned.Method.Class == iterator.ClassKeyset:
+		return iterator.NewKeysetContinuation(count, random.Uint64(), cursor, isMarked)
+	case planned.Method.HasKey:
+		keyed := iterator.KeyedState{Key: key, TieCount: count, TieDigest: 1, AnchorHash: random.Uint64(), AnchorWidth: 64, MarksTies: isMarked}
+		return keyed.NewContinuation().WithCursor(cursorState)
+	default:
+		keyless := iterator.KeylessState{RowCount: count, AnchorHash: random.Uint64(), AnchorWidth: 64, LastID: lastID, MarksRows: isMarked}
+		if planned.Method.Class == iterator.ClassUnordered {
+			keyless.History = generateHistory(random)
+		}
+		return keyless.NewContinuation().WithCursor(cursorState)
+	}
+}
+
+// generateWorstState returns a state at the limits that docs/development/token-format.md states. Half of its sources are restarted,
+// and those without a key have been moved back.
 func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 	state := merge.NewState(walkPlan.GetMergePlan())
-	state.RowOffset, state.Turn = maxRowOffset, random.IntN(len(state.Sources))
+	state.RowOffset, state.Turn, state.StallCost = maxRowOffset, random.IntN(len(state.Sources)), merge.MaxStallCost
 	state.TurnMatches, state.TurnRows, state.Watermark.SourceRank = merge.MaxTurnMatches, 10_000, len(state.Sources)-1
-	state.LimitedScanRows = merge.MaxScannedRows - 1
+	state.LimitedScanRows, state.Watermark.Key = merge.MaxScannedRows-1, iterator.NewKey(-1<<57)
+	hasFormats := random.IntN(3) == 0
 	extreme := []struct {
-		rowCount, tieCount, maxKey int64
-		minor                      uint16
-	}{{1<<32 - 1, 1<<16 - 1, 1 << 58, 0}, {1<<24 - 1, 1<<24 - 1, 1 << 58, 0}, {1<<32 - 1, 1<<16 - 1, 1 << 48, 999}}[random.IntN(3)]
-	for index, planned := range walkPlan.Sources {
-		rowCount, lastID := extreme.rowCount-int64(index), strings.Repeat("\xff", planned.MaxIDBytes)
-		state.Sources[index].Bound = position.NewKey(random.Int64N(1<<58) - 1<<57)
-		state.Sources[index].Position = position.Position{
-			RowCount: rowCount,
-			Proof:    position.Proof{TieCount: rowCount, TieDigest: 1, LastID: lastID, Anchor: position.NewSignature(xxh3.HashString(lastID), 1), BrokenTrends: position.IDTrends},
-			Hint: position.Hint{
-				Cursor: source.NewCursor(generateText(random, "0123456789", planned.MaxCursorBytes*2408/1000)), Skip: 1 << 30, Stall: position.Stall{Length: position.MaxStallLength},
-			},
-			Detectors: position.Detectors{History: generateHistory(random)},
+		tieCount, maxKey int64
+		minor            uint16
+	}{{1<<16 - 1, 1 << 56, 0}, {1<<16 - 1, 1 << 46, 999}}[random.IntN(2)]
+	for index := range walkPlan.Sources {
+		planned, current := &walkPlan.Sources[index], &state.Sources[index]
+		current.RowCount, current.IsRestarted = 1<<24-1-int64(index), random.IntN(2) == 0
+		if current.Bound = iterator.NewKey(random.Int64N(1 << 57)); hasFormats {
+			current.StreamFormat = source.NewStreamFormat(planned.Name)
 		}
+		key, count := iterator.FirstKey, current.RowCount-int64(random.IntN(10))
 		if planned.Method.HasKey {
-			current := &state.Sources[index]
-			current.Position.Key = position.Key{Major: position.NewKey((extreme.maxKey - 1) * int64(index%2*2-1)).Major, Minor: extreme.minor}
-			current.Position.TieCount = min(rowCount, extreme.tieCount)
-			current.Bound.Major = max(current.Bound.Major, current.Position.Key.Major+1)
+			key = iterator.Key{Major: iterator.NewKey((extreme.maxKey - 1) * int64(index%2*2-1)).Major, Minor: extreme.minor}
+			count, current.Bound.Major = extreme.tieCount, max(current.Bound.Major, key.Major+1)
 		}
+		current.Continuation = generateContinuation(random, planned, key, count)
 	}
 	return state
+}
+
+// generateFullToken returns the token of a plan with the longest query that New accepts, or nil. If hasKeys is false, every
+// source is unordered.
+func generateFullToken(random *rand.Rand, hasKeys bool) (longest *Token) {
+	template, queryText := generatePlan(random), generateText(random, letters, 8192)
+	for index := range template.Sources {
+		if planned := &template.Sources[index]; !hasKeys {
+			planned.Method.Class, planned.Method.HasKey, planned.MaxIDBytes = iterator.ClassUnordered, false, 0
+		}
+	}
+	for length, step := 0, len(queryText)/2; step > 0; step /= 2 {
+		candidate := &plan.Plan{Query: template.Query, QueryText: queryText[:length+step], Order: template.Order}
+		candidate.Sources = slices.Clone(template.Sources)
+		if created, err := New(candidate, api.MaxPageSize, nil); err == nil {
+			longest, length = created, length+step
+		}
+	}
+	return longest
+}
+
+func requireReopened(t *testing.T, created *Token, state *merge.State) *Token {
+	t.Helper()
+	original, ring := state.Clone(), newKeyRing(t)
+	text, err := ring.Seal(created, state)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(text), api.MaxTokenLength)
+	require.Equal(t, original, state, "Seal has changed its argument")
+	directory, err := NewDirectory(created.Plan.ListSourceNames())
+	require.NoError(t, err)
+	opened, err := ring.Open(text, directory)
+	require.NoError(t, err)
+	return opened
 }
 
 func newKeyRing(t testing.TB) *KeyRing {
@@ -101,83 +152,99 @@ func newKeyRing(t testing.TB) *KeyRing {
 }
 
 func TestAcceptedPlanFitsInItsWorstState(t *testing.T) {
-	ring, acceptedCount := newKeyRing(t), 0
-	for seed := range uint64(600) {
+	acceptedCount := 0
+	for seed := range uint64(900) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		walkPlan := generatePlan(random)
-		created, err := New(walkPlan, api.MaxPageSize)
+		created, err := New(generatePlan(random), api.MaxPageSize, nil)
 		if err != nil {
 			require.ErrorAs(t, err, new(*BudgetError))
-			continue
 		}
-		acceptedCount++
-		state := generateWorstState(random, walkPlan)
-		text, err := ring.Seal(created, state)
-		require.NoError(t, err, "seed %d", seed)
-		require.LessOrEqual(t, len(text), api.MaxTokenLength)
-
-		directory, err := NewDirectory(walkPlan.ListSourceNames())
-		if err != nil {
-			require.ErrorContains(t, err, "same 24-bit hash")
-			continue
+		if seed%3 == 0 {
+			created = generateFullToken(random, seed%2 == 0)
 		}
-		opened, err := ring.Open(text, directory)
-		require.NoError(t, err)
-		opened.Plan.GetMergePlan()
-		require.Equal(t, walkPlan.Sources, opened.Plan.Sources)
-		for index, expected := range state.Sources {
-			actual := opened.State.Sources[index]
-			require.Equal(t, expected.Position.RowCount, actual.Position.RowCount)
-			history := actual.Position.Detectors.History
-			require.Equal(t, expected.Position.Detectors.History.Truncate(len(history)), history)
-			require.True(t, walkPlan.Order == api.OrderInterleave || actual.Bound.Compare(expected.Bound) <= 0)
-			require.Equal(t, expected.Position.Key, actual.Position.Key)
-			require.Equal(t, expected.Position.TieCount, actual.Position.TieCount)
-			require.GreaterOrEqual(t, actual.Position.Anchor.CountBits(), 16)
-			require.Zero(t, (expected.Position.Anchor.Bits^actual.Position.Anchor.Bits)&actual.Position.Anchor.GetMask())
-		}
-		if method := walkPlan.Sources[state.Turn].Method; !method.IsAddressable() && method.Class != position.Seekable {
-			require.Equal(t, state.Sources[state.Turn].Position.Hint.Cursor, opened.State.Sources[state.Turn].Position.Hint.Cursor)
+		if created != nil {
+			acceptedCount++
+			t.Run(fmt.Sprint(seed), func(t *testing.T) { checkWorstState(t, created, generateWorstState(random, created.Plan)) })
 		}
 	}
-	require.Greater(t, acceptedCount, 300)
+	require.Greater(t, acceptedCount, 450)
+}
+
+func checkWorstState(t *testing.T, created *Token, state *merge.State) {
+	opened := requireReopened(t, created, state)
+	opened.Plan.GetMergePlan()
+	require.Equal(t, created.Plan.Sources, opened.Plan.Sources)
+	for index, expected := range state.Sources {
+		actual, method := opened.State.Sources[index], created.Plan.Sources[index].Method
+		require.Equal(t, expected.IsRestarted, actual.IsRestarted)
+		require.True(t, created.Plan.Order == api.OrderInterleave || actual.Bound.Compare(expected.Bound) <= 0)
+		if opened.State.HasFrontier && actual.Continuation.Position == "" {
+			require.Equal(t, iterator.ClassSeekable, method.Class)
+			continue
+		}
+		require.Equal(t, expected.Continuation.Shorten(iterator.DetailMinimal), actual.Continuation.Shorten(iterator.DetailMinimal))
+		_, count, _ := splitContinuation(&expected.Continuation)
+		require.Contains(t, []int64{expected.RowCount, count}, actual.RowCount)
+		// The engine lists a source as unverified if it has consumed rows and no format.
+		require.Contains(t, []source.StreamFormat{0, expected.StreamFormat}, actual.StreamFormat)
+		if index == state.Turn && method.Class != iterator.ClassSeekable && expected.StreamFormat == 0 {
+			require.Equal(t, expected.Continuation.Shorten(iterator.DetailHinted).Hint, actual.Continuation.Shorten(iterator.DetailHinted).Hint)
+		}
+	}
+}
+
+func TestAnyContinuationIsRestored(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 300 {
+		walkPlan := generatePlan(random)
+		walkPlan.Sources, walkPlan.QueryText = walkPlan.Sources[:min(len(walkPlan.Sources), 20)], "a"
+		for index := range walkPlan.Sources {
+			walkPlan.Sources[index].MaxCursorBytes = 1
+		}
+		created, err := New(walkPlan, 50, nil)
+		require.NoError(t, err)
+		for index := range created.State.Sources {
+			const characters = "\x00\x01\x7f\x80\xffa1"
+			created.State.Sources[index].Continuation = iterator.Continuation{
+				Key:      iterator.Key{Major: random.Uint64() >> random.IntN(65), Minor: uint16(random.IntN(2) * random.IntN(1000))},
+				Position: generateText(random, characters, random.IntN(14)), Hint: generateText(random, characters, random.IntN(3)*5),
+			}
+		}
+		for index, actual := range requireReopened(t, created, created.State).State.Sources {
+			require.Equal(t, created.State.Sources[index].Continuation, actual.Continuation)
+		}
+	}
 }
 
 func TestHistoriesShareTheSpareRoom(t *testing.T) {
-	ring := newKeyRing(t)
-	for sourceCount, minLength := range map[int]int{1: position.MaxHistoryLength, 2: position.MaxHistoryLength, 3: 1800, 10: 480, 30: 90, 45: 30, 60: 7, 63: 4, 70: 0} {
+	for sourceCount, minLength := range map[int]int{1: iterator.MaxHistoryLength, 2: iterator.MaxHistoryLength, 3: 1800, 10: 480, 30: 90, 45: 30, 60: 7, 63: 4, 70: 0} {
 		random := rand.New(rand.NewPCG(uint64(sourceCount), 0))
 		walkPlan := &plan.Plan{Query: &query.Query{}, QueryText: `custodian:alice "wire transfer"`, Order: api.OrderInterleave}
 		for index := range sourceCount {
-			walkPlan.Sources = append(walkPlan.Sources, plan.Source{Name: fmt.Sprintf("mail-%02d", index), Source: merge.Source{Window: 1000}, Method: scan.Method{Order: source.OrderSource}, MaxCursorBytes: 24})
+			walkPlan.Sources = append(walkPlan.Sources, plan.Source{Name: fmt.Sprintf("mail-%02d", index), Source: merge.Source{Window: 1000}, Method: iterator.Method{Order: source.OrderSource}, MaxCursorBytes: 24})
 		}
-		created, err := New(walkPlan, 50)
+		created, err := New(walkPlan, 50, nil)
 		require.NoError(t, err)
-		state := created.State
-		for index := range state.Sources {
-			state.Sources[index].Position = position.Position{
-				RowCount: 10_000, Proof: position.Proof{TieCount: 10_000, Anchor: position.NewSignature(1, 1), BrokenTrends: position.AllTrends},
-				Hint:      position.Hint{Cursor: source.NewCursor(generateText(random, "0123456789abcdef", 48)), Skip: 1},
-				Detectors: position.Detectors{History: position.History(generateText(random, "\x00\x05\x0f", position.MaxHistoryLength))},
+		keyless := iterator.KeylessState{RowCount: 10_000, AnchorHash: 1, AnchorWidth: 32}
+		keyless.History = generateText(random, "\x00\x05\x0f", iterator.MaxHistoryLength)
+		cursor := source.NewCursor(generateText(random, "0123456789abcdef", 48))
+		expected := keyless.NewContinuation().WithCursor(iterator.CursorState{Cursor: cursor, Skip: 1})
+		for index := range created.State.Sources {
+			created.State.Sources[index].RowCount, created.State.Sources[index].Continuation = keyless.RowCount, expected
+		}
+		for _, actual := range requireReopened(t, created, created.State).State.Sources {
+			require.Equal(t, expected.Hint, actual.Continuation.Hint, "%d sources", sourceCount)
+			if minLength > 0 {
+				require.Equal(t, expected.LimitHistory(minLength), actual.Continuation.LimitHistory(minLength), "%d sources", sourceCount)
 			}
-		}
-		text, err := ring.Seal(created, state)
-		require.NoError(t, err)
-		directory, err := NewDirectory(walkPlan.ListSourceNames())
-		require.NoError(t, err)
-		opened, err := ring.Open(text, directory)
-		require.NoError(t, err)
-		for _, actual := range opened.State.Sources {
-			require.GreaterOrEqual(t, len(actual.Position.Detectors.History), minLength, "%d sources", sourceCount)
-			require.True(t, actual.Position.Hint.Cursor.Valid, "%d sources", sourceCount)
 		}
 	}
 }
 
 func TestEveryAlteredCharacterIsRejected(t *testing.T) {
 	ring := newKeyRing(t)
-	walkPlan := &plan.Plan{Query: &query.Query{}, QueryText: "zebra", Order: api.OrderInterleave, Sources: []plan.Source{{Name: "mail", Source: merge.Source{Window: 10}, Method: scan.Method{Order: source.OrderSource}}}}
-	created, err := New(walkPlan, 50)
+	walkPlan := &plan.Plan{Query: &query.Query{}, QueryText: "zebra", Order: api.OrderInterleave, Sources: []plan.Source{{Name: "mail", Source: merge.Source{Window: 10}, Method: iterator.Method{Order: source.OrderSource}}}}
+	created, err := New(walkPlan, 50, nil)
 	require.NoError(t, err)
 	text, err := ring.Seal(created, created.State)
 	require.NoError(t, err)
@@ -228,23 +295,25 @@ func FuzzDecode(f *testing.F) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		walkPlan := generatePlan(random)
-		if created, err := New(walkPlan, 50); err == nil {
-			fitted, err := created.fit(nil, generateWorstState(random, walkPlan), formatVersion)
+		if created, err := New(walkPlan, 50, nil); err == nil {
+			state := generateWorstState(random, walkPlan)
+			state.HasFrontier = seed%2 == 0 && walkPlan.Order != api.OrderInterleave
+			payload, err := created.Encode(state)
 			require.NoError(f, err)
-			f.Add(uint8(formatVersion), fitted.payload)
+			f.Add([]byte(payload))
 		}
 	}
 	directory, err := NewDirectory([]string{"mail"})
 	require.NoError(f, err)
-	f.Fuzz(func(t *testing.T, version uint8, payload []byte) {
-		opened, err := decode(envelope{version: version, payload: payload[:min(len(payload), maxPayloadSize)]}, directory)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		opened, err := DecodePayload(payload[:min(len(payload), maxPayloadSize)], directory)
 		if err != nil {
 			return
 		}
-		if fitted, err := opened.fit(nil, opened.State, formatVersion); err == nil {
-			reopened, err := decode(envelope{version: formatVersion, payload: fitted.payload}, directory)
+		if encoded, err := opened.Encode(opened.State); err == nil {
+			reopened, err := DecodePayload(encoded, directory)
 			require.NoError(t, err)
-			require.Equal(t, opened.State.CountRowsScanned(), reopened.State.CountRowsScanned())
+			require.Equal(t, opened.State.RowOffset, reopened.State.RowOffset)
 		}
 	})
 }

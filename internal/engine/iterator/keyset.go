@@ -119,10 +119,11 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 	batch.Matches, batch.UnreadRows = reply.cutMatches(cut, cut+len(rows))
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
-		match.Key, match.MayRepeat = rows[match.Index].Key, k.position.marksRows
+		match.Key, match.MayRepeat = rows[match.Index].Key, match.MayRepeat || k.position.marksRows
 	}
 	for index := range batch.UnreadRows {
-		batch.UnreadRows[index].MayRepeat = k.position.marksRows
+		row := &batch.UnreadRows[index]
+		row.MayRepeat = row.MayRepeat || k.position.marksRows
 	}
 	if k.needsReversal && len(batch.Matches) > 0 {
 		first := batch.Matches[0].Index

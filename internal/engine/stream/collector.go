@@ -133,7 +133,7 @@ func (c *collector) addRow(row *source.Row) error {
 		return c.addMatch(row, index)
 	case row.MayBeUnread():
 		if reason := row.FindUnreadReason(c.matcher); reason != 0 {
-			reply.UnreadRows = append(reply.UnreadRows, iterator.UnreadRow{Index: index, Reason: reason})
+			reply.UnreadRows = append(reply.UnreadRows, iterator.UnreadRow{Index: index, Reason: reason, MayRepeat: row.MayRepeat})
 		}
 	}
 	return c.reserveStep()
@@ -153,7 +153,7 @@ func (c *collector) checkRow(row *source.Row, index int, isFull bool) error {
 
 func (c *collector) addMatch(row *source.Row, index int) error {
 	reply, key := &c.reply, c.reply.Rows[index].Key
-	added := iterator.Match{Index: index, Key: key, LacksKey: !key.HasValue(), Read: c.read, ReplyIndex: index}
+	added := iterator.Match{Index: index, Key: key, LacksKey: !key.HasValue(), MayRepeat: row.MayRepeat, Read: c.read, ReplyIndex: index}
 	added.IsKeyUnreadable = reply.Rows[index].IsKeyUnreadable
 	if c.definition.OmitsContent {
 		added.Fields = c.matcher.SummarizeRow(&row.Record)

@@ -98,21 +98,36 @@ func (s *restSample) startSources(t *testing.T) (keptEntries, reprintedEntries [
 	return keptEntries, reprintedEntries
 }
 
-// requireRows requires that bookmark leads through the remaining rows of s.
-func (s *restSample) requireRows(t *testing.T, node *engine.Engine, bookmark sampledBookmark) {
-	var actual []string
-	for token := bookmark.Token; token != ""; {
-		request := &api.SearchRequest{PageToken: token, PageSize: &s.ResumedPageSize}
-		page, err := node.Search(t.Context(), engine.Caller{}, request)
+// readSampledRows returns the rows from token on, and their order.
+func readSampledRows(t *testing.T, node *engine.Engine, token string, pageSize int) (rows []string, order api.Order) {
+	for token != "" {
+		page, err := node.Search(t.Context(), engine.Caller{}, &api.SearchRequest{PageToken: token, PageSize: &pageSize})
 		require.NoError(t, err)
 		page.Release()
-		actual, token = append(actual, formatRows(page.Rows)...), page.NextPageToken
+		rows, token, order = append(rows, formatRows(page.Rows)...), page.NextPageToken, page.Order
 	}
+	return rows, order
+}
+
+// requireRows requires that bookmark leads through the remaining rows of s. The turns of a gateway count other rows than
+// they did, so an interleave through one has a new order, which no page size changes.
+func (s *restSample) requireRows(t *testing.T, node *engine.Engine, bookmark sampledBookmark) {
+	actual, order := readSampledRows(t, node, bookmark.Token, s.ResumedPageSize)
 	expected := strings.Fields(s.Rows)[bookmark.RowIndex:]
-	if s.IsCut {
+	hasGateway := slices.ContainsFunc(s.Sources, func(sampled sampledSource) bool { return sampled.GatewayEntry != "" })
+	if hasGateway && order == api.OrderInterleave {
+		other, _ := readSampledRows(t, node, bookmark.Token, api.MaxPageSize)
+		require.Equal(t, actual, other, "from row %d", bookmark.RowIndex)
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(actual))), len(actual), "from row %d", bookmark.RowIndex)
+		if s.IsCut {
+			actual = slices.DeleteFunc(actual, func(row string) bool { return !slices.Contains(strings.Fields(s.Rows), row) })
+		}
+		slices.Sort(actual)
+		slices.Sort(expected)
+	} else if s.IsCut {
 		actual = actual[:min(len(actual), len(expected))]
 	}
-	require.Equal(t, strings.Join(expected, " "), strings.Join(actual, " "), "from row %d", bookmark.RowIndex)
+	require.Equal(t, strings.Join(expected, " "), strings.Join(actual, " "), "from row %d of %s", bookmark.RowIndex, order)
 }
 
 func TestRESTSamplesOfEveryReleaseKeepTheirRowsAndOrder(t *testing.T) {

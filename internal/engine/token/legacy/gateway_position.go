@@ -19,6 +19,8 @@ type gatewayPosition struct {
 	key      iterator.Key
 	tieCount int64
 	anchor   signature
+	// hasOrderedTies is true if the ties have kept an order of their ids.
+	hasOrderedTies bool
 
 	// The other fields are the Hint. Each may be zero.
 	markerPageSize int
@@ -31,6 +33,7 @@ const (
 	hasKeyFlag = 0x08
 	// shortAnchorFlag says that only three nibbles of the anchor are valid.
 	shortAnchorFlag = 0x10
+	orderedTiesFlag = 0x20
 	maxAnchorBytes  = 4
 	digestBytes     = digestWidth / 8
 )
@@ -43,6 +46,7 @@ func (p *position) convertForGateway(method *iterator.Method, markerPageSize int
 	}
 	converted := gatewayPosition{
 		hasKey: method.HasKey, key: p.key, tieCount: p.tieCount, anchor: p.anchor, markerPageSize: markerPageSize,
+		hasOrderedTies: method.HasKey && p.brokenTrends&idTrends != idTrends,
 	}
 	converted.cursor, _ = base64.RawURLEncoding.DecodeString(p.getDirectCursor())
 	switch {
@@ -62,6 +66,9 @@ func (g *gatewayPosition) encode() iterator.Continuation {
 	anchorBytes := min(anchorWidth/8, maxAnchorBytes)
 	if g.hasKey {
 		header |= hasKeyFlag
+	}
+	if g.hasOrderedTies {
+		header |= orderedTiesFlag
 	}
 	if anchorWidth == 12 {
 		header, anchorBytes = header|shortAnchorFlag, 2
@@ -95,6 +102,7 @@ func decodeGatewayPosition(stored iterator.Continuation) (decoded gatewayPositio
 		return decoded, false
 	}
 	decoded = gatewayPosition{hasKey: header&hasKeyFlag != 0, key: stored.Key, tieCount: int64(tieCount)}
+	decoded.hasOrderedTies = header&orderedTiesFlag != 0
 	decoded.anchor = signature{bits: decodeLittleEndian(rest[width:]), nibbles: 1<<(2*len(rest[width:])) - 1}
 	if header&shortAnchorFlag != 0 {
 		decoded.anchor.nibbles &= 0x7

@@ -21,6 +21,8 @@ type markerCounter struct {
 	// a marker is derived from that hash.
 	interval  uint64
 	hashesIDs bool
+	// needsOnlyAnchor is true if the rows before the anchor are consumed, however many they are.
+	needsOnlyAnchor bool
 
 	count  int64
 	digest uint32
@@ -35,19 +37,31 @@ func (c *markerCounter) addRow(stored *gatewayPosition, hash uint64, isMatch boo
 		hash = xxh3.HashString("~" + strconv.FormatUint(hash, 36))
 	}
 	c.count, c.digest = c.count+1, (c.digest+uint32(hash))&digestMask
-	return c.count == stored.tieCount && stored.anchor.matchesID(hash) && (stored.tieDigest == 0 || stored.tieDigest == c.digest)
+	hasConsumedTies := c.count == stored.tieCount && (stored.tieDigest == 0 || stored.tieDigest == c.digest)
+	return stored.anchor.matchesID(hash) && (hasConsumedTies || c.needsOnlyAnchor)
+}
+
+// trustsTieOrder reports whether the anchor alone shows the position of stored among its ties. Where a walk has turned
+// around, the count is only a lower bound, and the digest is unknown. A few ties may have kept their order by chance.
+func trustsTieOrder(stored *gatewayPosition, capabilities *source.Capabilities) bool {
+	const minOrderedTies = 8
+	hasOrder := stored.hasKey && (stored.hasOrderedTies || capabilities.ReversesTies)
+	return hasOrder && stored.tieCount > 1 && (stored.tieDigest == 0 || stored.tieCount >= minOrderedTies && !capabilities.HasMovableTies())
 }
 
 // listMarkerCounters returns one counter for each interval that some method or release has derived from the page size.
-func (u *Upstream) listMarkerCounters(markerPageSize int) (counters []markerCounter) {
+func (u *Upstream) listMarkerCounters(stored *gatewayPosition) (counters []markerCounter) {
 	const markersPerPage, minInterval, maxSeekOverhead = 2, 16, 8
 	capabilities := u.Connector.Capabilities()
+	needsOnlyAnchor := trustsTieOrder(stored, &capabilities)
 	guarded := u.Define(iterator.Method{Order: source.OrderSource}, capabilities.RequestsRunAhead).Capabilities
-	for _, size := range []int{cmp.Or(markerPageSize, capabilities.MaxPageSize), capabilities.MaxPageSize, guarded.MaxPageSize} {
+	for _, size := range []int{cmp.Or(stored.markerPageSize, capabilities.MaxPageSize), capabilities.MaxPageSize, guarded.MaxPageSize} {
 		for _, window := range []int{size, min(size, maxWindow), min(size-1, maxWindow), min(size-min(1+size/16, maxSeekOverhead), maxWindow)} {
-			counter := markerCounter{interval: uint64(max(window/markersPerPage, minInterval))}
+			counter := markerCounter{interval: uint64(max(window/markersPerPage, minInterval)), needsOnlyAnchor: needsOnlyAnchor}
 			if !slices.Contains(counters, counter) {
-				counters = append(counters, counter, markerCounter{interval: counter.interval, hashesIDs: true})
+				hashed := counter
+				hashed.hashesIDs = true
+				counters = append(counters, counter, hashed)
 			}
 		}
 	}
@@ -91,8 +105,8 @@ func (u *Upstream) search(stored *gatewayPosition) (_ GatewayStart, isFound bool
 
 // passConsumedRows moves start past the rows that stored has consumed, and reports whether they are unchanged.
 func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition) (isFound bool, err error) {
-	counters := u.listMarkerCounters(stored.markerPageSize)
-	lacksRows := func(counter markerCounter) bool { return counter.count < stored.tieCount }
+	counters := u.listMarkerCounters(stored)
+	lacksRows := func(counter markerCounter) bool { return counter.count < stored.tieCount || counter.needsOnlyAnchor }
 	err = u.Scan(u.Define(start.Method, start.IsGuarded), start.Continuation, stored.tieCount, func(batch *iterator.Batch) bool {
 		var end int
 		end, isFound = findAnchor(batch, stored, counters)

@@ -111,6 +111,7 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 		next = source.NewCursor(reply.Rows[cut+len(rows)-1].Cursor)
 	}
 	batch := &Batch{RowCount: len(rows), LowerBound: k.progress.LowerBound, IsLast: !next.Valid}
+	batch.Rows, batch.EarlierTieCount = rows, UnknownTieCount
 	if k.contract.isTimeOrder() {
 		if err := k.assignKeys(rows, batch); err != nil {
 			return nil, err
@@ -153,7 +154,7 @@ func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
 		}
 		previous = rows[index].Key
 	}
-	batch.LowerBound, batch.Rows, batch.EarlierTieCount = previous, rows, UnknownTieCount
+	batch.LowerBound = previous
 	if len(rows) > 0 {
 		if k.position.rowCount == 0 || k.hasLastRow && k.lastRow.Key != rows[0].Key {
 			batch.EarlierTieCount = 0

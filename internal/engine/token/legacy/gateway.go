@@ -140,16 +140,20 @@ func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position,
 	}
 }
 
-// recountRows returns converted, the content of the cursor of stored, with the true count of its rows. The first release
-// did not count the rows of a source with its own keyset cursors, and later ones went on from zero. A resume needs the
-// count once a token has dropped the source's cursor.
+// recountRows returns converted, the content of the cursor of stored, with the true count of its rows. A resume needs that
+// once a token has dropped the source's cursor.
 func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) (GatewayStart, error) {
 	definition := u.Define(converted.Method, converted.IsGuarded)
-	isKeyless := definition.Class != iterator.ClassKeyset && !definition.HasKey
-	if !definition.KeepsSourceOrder || !definition.HasStableCursors() || !isKeyless || converted.IsAtEnd || u.isGateway() {
+	// The first release did not count the rows of a source with its own keyset cursors, and later ones went on from zero.
+	needsCount := definition.KeepsSourceOrder && definition.HasStableCursors() && !definition.HasKey
+	if definition.Class == iterator.ClassKeyset { // No release did. The source may yet lose its cursor only in its first turns.
+		needsCount = definition.IsFiltered && stored.tieCount <= maxMarkerWindow && !stored.hasKey
+	}
+	if !needsCount || converted.IsAtEnd || u.isGateway() {
 		return converted, nil
 	}
-	recounted := u.newStart(converted.Method, iterator.Continuation{})
+	recounted := converted
+	recounted.Continuation = iterator.Continuation{}
 	if isFound, err := u.passConsumedRows(&recounted, stored); isFound || err != nil {
 		return recounted, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -22,6 +23,9 @@ import (
 const (
 	// maxPasses bounds how often a source is counted from its start because it changed under the count.
 	maxPasses = 3
+	// cycleRowFactor times the rows before the first marked one are read to tell a cycle from a change. A stream refuses a
+	// cycle before its row count has doubled twice.
+	cycleRowFactor = 4
 	// A source waits about memoryBackoff for memory, up to maxMemoryWaits times in a row.
 	memoryBackoff  = 200 * time.Millisecond
 	maxMemoryWaits = 150
@@ -41,13 +45,19 @@ type sourceCounter struct {
 	ownsTally    bool
 	// hasAskedTotal is true once the source's own count was tried.
 	hasAskedTotal bool
+	// hasMarkedRows is true if a match that may repeat has ended the last pass.
+	hasMarkedRows bool
 }
 
 // run counts the source to its end.
 func (c *sourceCounter) run(ctx context.Context) (err error) {
 	defer stream.RecoverPanic(&err)
 	for passCount := 1; ; passCount++ {
-		err = c.readStream(ctx)
+		c.hasMarkedRows = false
+		err = c.readStream(ctx, math.MaxInt64, c.addBatch)
+		if hasSourceCode(err, api.SourceChanged) && passCount == maxPasses {
+			err = cmp.Or(c.checkNoCycle(ctx), err)
+		}
 		if hasSourceCode(err, api.SourceCursorLoop) && c.Definition.Class == iterator.ClassUnordered {
 			return cmp.Or(c.resetTally(), err) // The tally may hold several laps of the cycle.
 		}
@@ -74,8 +84,22 @@ func hasSourceCode(err error, code api.SourceCode) bool {
 	return isFailure && failure.Code == code
 }
 
-// readStream counts the batches after the position. The first reply ends most sources, so it is requested alone.
-func (c *sourceCounter) readStream(ctx context.Context) error {
+// checkNoCycle reads on without counting, and returns the cursor_loop error if a cycle has caused the marks of the last
+// batch. A stream without any order marks the rows of a long cycle before it refuses them.
+func (c *sourceCounter) checkNoCycle(ctx context.Context) error {
+	if !c.hasMarkedRows || c.Definition.Class != iterator.ClassUnordered {
+		return nil
+	}
+	err := c.readStream(ctx, cycleRowFactor*c.state.RowCount, func(*iterator.Batch) error { return nil })
+	if !hasSourceCode(err, api.SourceCursorLoop) {
+		return nil
+	}
+	return err
+}
+
+// readStream passes the batches after the position to useBatch, up to the end or to maxRowCount rows. The first reply ends
+// most sources, so it is requested alone.
+func (c *sourceCounter) readStream(ctx context.Context, maxRowCount int64, useBatch func(*iterator.Batch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	memory := &transport{counter: c}
@@ -87,7 +111,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 	replyRows := c.getReplyRowCount()
 	var rowCount int64
 	var stall merge.Stall
-	for depth, waitCount := 1, 0; !c.state.AtEnd; {
+	for depth, waitCount := 1, 0; !c.state.AtEnd && rowCount < maxRowCount; {
 		depth = min(depth, c.job.getPipelineDepth(replyRows, int(c.Definition.EstimateFilterBytes())))
 		demand := iterator.Demand{MinRowCount: rowCount + int64(depth*replyRows)}
 		demand.ExpectedRowCount = demand.MinRowCount
@@ -101,7 +125,7 @@ func (c *sourceCounter) readStream(ctx context.Context) error {
 			depth *= 2
 			waitCount = 0
 			rowCount += int64(batch.RowCount)
-			err = cmp.Or(c.addBatch(batch), c.checkProgress(&stall, batch))
+			err = cmp.Or(useBatch(batch), c.checkProgress(&stall, batch))
 			memory.Release(batch.ByteCount)
 		}
 		if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !errors.As(err, new(requestError)) {
@@ -142,7 +166,7 @@ func (c *sourceCounter) addBatch(batch *iterator.Batch) error {
 	row := record.Record{Members: []record.Member{{Name: []byte(source.TimeField)}}}
 	for index := range batch.Matches {
 		match, month := &batch.Matches[index], NoMonth
-		if match.MayRepeat {
+		if c.hasMarkedRows = match.MayRepeat; match.MayRepeat {
 			return source.Errorf(api.SourceChanged, "its rows moved during the count, so that row %d may have been counted before", c.state.RowCount+int64(match.Index)+1)
 		}
 		var isValid bool

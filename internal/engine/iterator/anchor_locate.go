@@ -113,7 +113,7 @@ func (l *anchorLocator) updateRowCount(cut int) {
 	switch {
 	case l.contract.IsAddressable() || l.start == startOfSelection && l.maxRank == 0:
 		l.rowCount = max(l.firstIndex+int64(cut), 1)
-	case l.isWholeSearch && (l.maxRank == 0 || l.getShift(cut) > 0): // In a cycle the epochs of the ranks must keep growing.
+	case l.isWholeSearch && l.maxRank == 0: // In a cycle, the epochs of the ranks must grow with the consumed rows.
 		l.rowCount = max(l.rowCount+l.getShift(cut), 1)
 	}
 }
@@ -298,6 +298,8 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 		maxExcess = max(l.rowCount, minSearchExcess)
 	case hasAnchor || l.successor.find(l.rows) >= 0 || !l.isSearch && l.contract.IsAddressable():
 		maxExcess = -1
+	case !l.contract.IsAddressable(): // A whole search reads no more than the consumed rows twice.
+		maxExcess = min(maxExcess, l.rowCount)
 	}
 	switch {
 	case !l.isLast && excess <= maxExcess:

@@ -60,6 +60,16 @@ func (b *rowBuffer) dropBefore(rowCount int) {
 	*b = kept
 }
 
+// getLimit returns the limit of the reply that starts at offset, or else otherLimit.
+func (b *rowBuffer) getLimit(offset, otherLimit int) int {
+	for _, cursor := range b.cursors {
+		if cursor.offset == offset && cursor.read != nil {
+			return cursor.read.reply.Limit
+		}
+	}
+	return otherLimit
+}
+
 // findHash returns the index of the first of rows with hash, or -1.
 func findHash(rows []ScannedRow, hash uint64) int {
 	for index := range rows {
@@ -80,12 +90,12 @@ func (r *cursorReader) closeBuffer() {
 }
 
 // restoreBuffer reads the rows between the two cursors of the hint, and continues with then. The buffer stays empty if
-// the source no longer has that many.
+// the source no longer has that many, or sends more in one reply.
 func (r *cursorReader) restoreBuffer(then func() (*Batch, error)) (*Batch, error) {
 	hint := &r.hint
 	first := r.newRead(hint.cursor, hint.nextOffset)
 	return r.readRows(first, int(hint.nextOffset), func(rows []ScannedRow) (*Batch, error) {
-		if int64(len(rows)) >= hint.nextOffset {
+		if int64(len(rows)) >= hint.nextOffset && int64(len(first.reply.Rows)) <= hint.nextOffset {
 			r.buffer = rowBuffer{rows: rows[:hint.nextOffset], cursors: []bufferCursor{{cursor: hint.cursor, index: hint.index, read: first}}}
 		}
 		return then()

@@ -79,6 +79,7 @@ func (r *cursorReader) overlapNextReply() bool {
 	if !sharesNoRow || !isOverlapProof || mayUndoProgress || !r.canOverlapReplies() || passedCount <= 0 && !r.canLengthenReply() {
 		return false
 	}
+	earlier := r.buffer.rows
 	attempts.overlappedSkip = hint.skip
 	r.closeBuffer()
 	if passedCount <= 0 || r.contract.IsAddressable() {
@@ -86,9 +87,15 @@ func (r *cursorReader) overlapNextReply() bool {
 		r.startRead()
 		return true
 	}
-	_, _ = r.await(r.newRead(hint.cursor, passedCount), func(passed *Reply) (*Batch, error) {
-		if passed.NextCursor.Valid {
-			hint.cursor, hint.skip = passed.NextCursor, hint.skip-int64(len(passed.Rows))
+	_, _ = r.await(r.newRead(hint.cursor, max(passedCount-hint.estimates.earlyMargin, (passedCount+1)/2)), func(passed *Reply) (*Batch, error) {
+		rowCount := int64(len(passed.Rows))
+		if len(earlier) > 0 && rowCount > 0 {
+			rowCount = int64(findHash(earlier, hashReply(passed)) + 1)
+		}
+		if isShifted := rowCount > passedCount || rowCount == 0 && len(passed.Rows) > 0; isShifted {
+			r.widenEarlyMargin()
+		} else if passed.NextCursor.Valid {
+			hint.cursor, hint.skip = passed.NextCursor, hint.skip-rowCount
 		}
 		return restart()
 	})

@@ -41,7 +41,7 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 	if first < 0 {
 		first = len(rows) - 1
 	}
-	return r.reproduceJoin(first, len(rows), later[0].Hash, loopRereadCount, func(isReproduced bool) (*Batch, error) {
+	return r.reproduceJoin(first, len(rows), read, loopRereadCount, func(isReproduced bool) (*Batch, error) {
 		switch isTie := r.contract.HasKey && rows[len(rows)-1].Key == later[0].Key; {
 		case !isReproduced:
 			return r.passShift(read, sharedIndex)
@@ -79,9 +79,9 @@ func (r *cursorReader) checkTieOrder(read *pendingRead) (*Batch, error) {
 	})
 }
 
-// reproduceJoin reports whether the cursors lead from the reply that holds the row at first, through the rows up to end,
-// to the row with laterHash, in each of roundCount reads.
-func (r *cursorReader) reproduceJoin(first, end int, laterHash uint64, roundCount int, then onVerdict) (*Batch, error) {
+// reproduceJoin reports whether fresh cursors lead from the reply that holds the row at first, through the rows up to end,
+// to the first row of the reply of later, in each of roundCount reads. It repeats the limits, on which a fault can depend.
+func (r *cursorReader) reproduceJoin(first, end int, later *pendingRead, roundCount int, then onVerdict) (*Batch, error) {
 	if roundCount == 0 {
 		return then(true)
 	}
@@ -91,32 +91,36 @@ func (r *cursorReader) reproduceJoin(first, end int, laterHash uint64, roundCoun
 			start = cursor
 		}
 	}
-	expected, limit := r.buffer.rows[start.offset:end], int64(end-start.offset)
-	if start.read != nil && len(start.read.reply.Rows) == len(expected) {
-		limit = int64(start.read.reply.Limit)
-	}
 	var onReply func(*Reply) (*Batch, error)
-	replyCount := 0
-	onReply = func(reply *Reply) (*Batch, error) {
-		rows := reply.Rows
-		sharedCount := min(len(rows), len(expected))
-		if !haveEqualHashes(rows[:sharedCount], expected[:sharedCount]) {
-			return then(false)
+	offset, replyCount := start.offset, 0
+	readNext := func(cursor source.Cursor) (*Batch, error) {
+		limit := later.reply.Limit
+		if offset < end {
+			limit = r.buffer.getLimit(offset, end-offset)
 		}
-		if expected, rows = expected[sharedCount:], rows[sharedCount:]; len(rows) > 0 && rows[0].Hash == laterHash {
-			return r.reproduceJoin(first, end, laterHash, roundCount-1, then)
-		}
-		if replyCount++; len(rows) > 0 || !reply.NextCursor.Valid || replyCount == maxRereadReplies {
-			return then(false)
-		}
-		return r.await(r.newRead(reply.NextCursor, int64(len(expected))), onReply)
+		return r.await(r.newRead(cursor, int64(limit)), onReply)
 	}
-	return r.await(r.newRead(start.cursor, limit), onReply)
+	onReply = func(reply *Reply) (*Batch, error) {
+		sharedCount := min(len(reply.Rows), end-offset)
+		isShared, rest := haveEqualHashes(reply.Rows[:sharedCount], r.buffer.rows[offset:offset+sharedCount]), reply.Rows[sharedCount:]
+		if isShared && len(rest) > 0 && rest[0].Hash == later.reply.Rows[0].Hash {
+			return r.reproduceJoin(first, end, later, roundCount-1, then)
+		}
+		if replyCount++; !isShared || len(rest) > 0 || !reply.NextCursor.Valid || replyCount == maxRereadReplies {
+			return then(false)
+		}
+		offset += sharedCount
+		return readNext(reply.NextCursor)
+	}
+	return readNext(start.cursor)
 }
 
 // recoverFromContradiction handles a failure of proof.locate. A loop counts only if a search from the start of the
 // selection meets it, and the source then answers as it did before.
 func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, error) {
+	if failure.Code == api.SourceChanged && !r.contract.HasKey && !r.contract.IsAddressable() { // A cycle may hide the anchor.
+		return r.rejectCycle(r.attempts.lastRead.reply, maxJoinLookahead, func() (*Batch, error) { return nil, failure })
+	}
 	if failure.Code != api.SourceCursorLoop {
 		return nil, failure
 	}

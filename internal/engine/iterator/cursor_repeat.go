@@ -72,19 +72,22 @@ func (r *cursorReader) checkRepeats(read *pendingRead, located proof, found *loc
 		return checkRanks()
 	}
 	rating := detector.rateJoin(rows, !reply.NextCursor.Valid)
-	if rating == joinRepeats {
-		return nil, newLeadBackError()
-	}
 	return r.lookAheadOfJoin(reply, detector, rating, func(isNew bool) (*Batch, error) {
 		if isNew {
 			return checkRanks()
 		}
-		if r.buffer.isConfirmed { // The cursor of the reply comes from a token, and the source may have been repaired.
-			return r.retry()
-		}
-		r.proof = detector
-		detector.suspectRow(&rows[0])
-		return r.startSearch()
+		// The cursor of the reply may come from a token, and the source may have been repaired since.
+		return r.reproduceJoin(max(found.cut-1, 0), found.cut, read, min(found.cut, 1), func(isReproduced bool) (*Batch, error) {
+			switch {
+			case !isReproduced:
+				return r.retry()
+			case rating == joinRepeats && found.cut > 0:
+				return nil, newLeadBackError()
+			}
+			r.proof = detector
+			detector.suspectRow(&rows[0])
+			return r.startSearch()
+		})
 	})
 }
 
@@ -93,8 +96,8 @@ func (r *cursorReader) lookAheadOfJoin(reply *Reply, detector repeatDetector, ra
 	capabilities := &r.contract.Capabilities
 	consumedCount, knownCount := detector.countRows()
 	hasOtherGuard := r.contract.CursorType != source.CursorOpaque || capabilities.RequestsRunAhead
-	if rating == joinIsNew || rating == joinIsSuspect || rating == joinIsUnknown && hasOtherGuard {
-		return then(rating != joinIsSuspect)
+	if rating == joinIsNew || rating >= joinIsSuspect || rating == joinIsUnknown && hasOtherGuard {
+		return then(rating < joinIsSuspect)
 	}
 	ahead := newLookahead(r, reply, r.buffer.rows[:len(r.buffer.rows)-len(reply.Rows)])
 	// A source that ends every reply here, and fills the next, may do so because its cursor jumps.

@@ -182,7 +182,7 @@ func (r *cursorReader) planPrefix(read *Read) int64 {
 	if margin > 0 && newRows <= margin { // Only rows that have shifted into this reply are new.
 		return max(int64(read.Limit)-margin, 0)
 	}
-	if r.hint.stage != stageNone {
+	if r.hint.stage != stageNone || r.attempts.retryCount > 1 { // The cursor of a prefix may be the one that leads back.
 		return 0
 	}
 	if r.needed.missingRows <= newRows || r.needed.consumedRows > 0 {
@@ -307,7 +307,7 @@ func (r *cursorReader) learnShift(cut int) {
 		shift = 0
 	}
 	if r.attempts.hasMissed && shift <= 0 {
-		estimates.earlyMargin = max(2*estimates.earlyMargin, minShiftMargin)
+		r.widenEarlyMargin()
 	}
 	estimates.earlyMargin = min(max(estimates.earlyMargin, -2*shift), maxMargin)
 	estimates.lateMargin = min(max(estimates.lateMargin, 2*shift), maxMargin)
@@ -315,4 +315,9 @@ func (r *cursorReader) learnShift(cut int) {
 		estimates.earlyMargin, estimates.lateMargin = 0, 0
 	}
 	r.attempts.hasMissed = false
+}
+
+func (r *cursorReader) widenEarlyMargin() {
+	margin := &r.hint.estimates.earlyMargin
+	*margin = min(max(2**margin, minShiftMargin), r.getMaxLimit()/2)
 }

@@ -142,7 +142,7 @@ func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
 	previous := k.progress.LowerBound
 	for index := range rows {
 		switch row := &rows[index]; {
-		case !row.Key.HasValue() && hasTail:
+		case !row.Key.HasValue() && hasTail && !row.MayRepeat:
 			row.Key = LastKey
 		case !row.Key.HasValue():
 			row.Key = previous

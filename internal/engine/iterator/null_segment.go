@@ -118,6 +118,8 @@ func (p *keyedProof) assignNullKeys(rows []ScannedRow, from selection) error {
 		row := &rows[index]
 		switch segment := p.rules.segment; {
 		case row.Key.HasValue():
+		case row.MayRepeat && p.rules.HasStableCursors() && p.key.HasValue():
+			row.Key = maxKey(previous, p.key)
 		case segment == segmentNone:
 			return p.rules.newContradiction("a row has no readable " + p.rules.Ordering.Field)
 		case from.startKey.HasValue() && p.rules.RangePushdown == query.PushdownExact:

@@ -220,7 +220,7 @@ func (c *collector) addScannedRow(row *source.Row, isMatch bool) {
 		c.text = append(append(c.text, record.FormatValue(row.GetValue(definition.Ordering.Field))...), 0)
 	}
 	c.text = append(c.text, row.ID...)
-	scanned, idEnd := iterator.ScannedRow{Hash: xxh3.Hash(c.text[start:])}, len(c.text)
+	scanned, idEnd := iterator.ScannedRow{Hash: xxh3.Hash(c.text[start:]), MayRepeat: row.MayRepeat}, len(c.text)
 	if definition.HasStableCursors() {
 		c.text = append(c.text, row.Cursor...)
 	}

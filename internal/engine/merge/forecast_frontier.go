@@ -33,50 +33,15 @@ const (
 	minFrontierScanRows = 24
 )
 
-// lastHead follows every row.
-var lastHead = Head{Key: iterator.LastKey, SourceRank: math.MaxInt}
-
-// listKnownHeads returns, in order, an upper bound on the head of each row that is known to follow.
-func (m *timeMerge) listKnownHeads(rowCount int) (known []Head) {
-	for index := range m.heads {
-		current, state, head := &m.inputs[index], &m.state.Sources[index], m.heads[index]
-		switch {
-		case !m.isAvailable(index) || state.HasTimedOut:
-		case current.batch != nil:
-			matches := current.batch.Matches[current.matchIndex:]
-			for matchIndex := range matches[:min(len(matches), rowCount)] {
-				known = append(known, Head{Key: matches[matchIndex].Key, SourceRank: head.SourceRank})
-			}
-		case head.compare(m.state.Watermark) < 0: // It has failed before, and may still be down.
-		case state.HasHead || head.Key == iterator.LastKey:
-			if state.MaxBound.Compare(head.Key) > 0 {
-				head.Key = state.MaxBound
-			}
-			known = append(known, head)
-		}
-	}
-	slices.SortFunc(known, Head.compare)
-	return known
-}
-
-// findHorizon returns a head up to which unchanged sources hold rowCount rows.
-func (m *timeMerge) findHorizon(rowCount int) Head {
-	if known := m.listKnownHeads(rowCount); len(known) >= rowCount {
-		return known[rowCount-1]
-	}
-	return lastHead
-}
-
 // forecastFrontier requests rows from the sources that may have one before the horizon.
 func (m *timeMerge) forecastFrontier() {
 	rowCount, least := m.pageSize-len(m.page.Rows), m.findLeastHead()
 	if least < 0 {
 		return
 	}
-	horizon, stored := m.findHorizon(rowCount), Head{Key: m.start.Horizon, SourceRank: math.MaxInt}
-	isStoredValid := m.pageSize <= m.start.HorizonRowCount && m.heads[least].compare(stored) <= 0 && !m.hasLostRows
-	if isStoredValid && stored.compare(horizon) < 0 {
-		horizon = stored
+	horizon, hasBounds := Head{Key: m.start.Horizon, SourceRank: math.MaxInt}, m.hasStoredHorizon()
+	if !hasBounds {
+		horizon = m.findHorizon(rowCount)
 	}
 	indexes, unknownCount := m.selectBeforeHorizon(horizon, m.estimateScanEnd(least, rowCount))
 	for _, index := range indexes {
@@ -84,11 +49,22 @@ func (m *timeMerge) forecastFrontier() {
 		matchCount := rowCount + 1
 		switch {
 		case state.HasHead && m.inputs[index].batch == nil:
-			matchCount = min(matchCount, minFrontierMatches+int(densityClasses[state.Density].requestedShare*float64(m.pageSize)))
+			matchCount = min(matchCount, minFrontierMatches+int(densityScale*densityClasses[state.Density].requestedShare*float64(m.pageSize)))
 		case !state.HasHead:
 			matchCount = min(matchCount, max(maxUnknownRows/unknownCount, minFrontierMatches))
 		}
-		m.requestAtFrontier(index, matchCount, len(indexes))
+		if hasBounds {
+			bound, isNeeded := m.findPageBound(index)
+			if !isNeeded {
+				continue
+			}
+			if matchCount = min(matchCount, bound.MatchCount+minFrontierMatches); bound.IsExact {
+				matchCount = bound.MatchCount + max(1+int(m.countLookahead(float64(bound.MatchCount))), minFrontierMatches)
+			}
+		}
+		if !m.requestRange(index, int64(matchCount)) {
+			m.requestAtFrontier(index, matchCount, len(indexes))
+		}
 	}
 }
 
@@ -104,10 +80,8 @@ func (m *timeMerge) estimateScanEnd(least, rowCount int) iterator.Key {
 
 // selectBeforeHorizon returns the sources whose buffered rows end before horizon, and how many of them have no known head.
 func (m *timeMerge) selectBeforeHorizon(horizon Head, scanEnd iterator.Key) (indexes []int, unknownCount int) {
-	for index, end := range m.heads {
-		if batch := m.inputs[index].batch; batch != nil && batch.LowerBound.Compare(end.Key) > 0 {
-			end.Key = batch.LowerBound
-		}
+	for index := range m.heads {
+		end := m.getReadEnd(index)
 		hasHead := m.state.Sources[index].HasHead
 		isBeyondScan := m.plan.Sources[index].IsFiltered && (!hasHead || m.inputs[index].batch != nil) && end.Key.Compare(scanEnd) > 0
 		if end.compare(horizon) > 0 || isBeyondScan || !m.isAvailable(index) || m.isLastBatch(index) {
@@ -141,12 +115,11 @@ func (m *timeMerge) requestAtFrontier(index, matchCount, sourceCount int) {
 	}
 }
 
-// storeHorizon records what the buffered rows show about the next page.
-func (m *timeMerge) storeHorizon() {
+// storeDensities learns from the buffered rows.
+func (m *timeMerge) storeDensities() {
 	if len(m.heads) < minFrontierSourceCount && !m.state.HasFrontier {
 		return
 	}
-	m.state.Horizon, m.state.HorizonRowCount = m.findHorizon(m.pageSize).Key, m.pageSize
 	span := measureSpan(m.startKey, m.state.Watermark.Key)
 	if m.state.Horizon.HasValue() {
 		span = max(span, measureSpan(m.state.Watermark.Key, m.state.Horizon))

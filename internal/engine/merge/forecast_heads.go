@@ -43,6 +43,8 @@ type headForecast struct {
 	matchCount, maxMatchCount int64
 	// isLikely is true if the head is expected within the page, and isNear if within nearPageCount pages.
 	isLikely, isNear bool
+	// isExact is true if maxMatchCount is the number of matches up to the horizon.
+	isExact bool
 }
 
 // forecastHeads requests rows from the sources whose heads may be within the page.
@@ -66,10 +68,14 @@ func (m *timeMerge) forecastHeads() {
 		m.forecastHorizon(indexes, rowCount)
 		forecasts = slices.DeleteFunc(forecasts, func(forecast headForecast) bool { return m.isScannedByKey(forecast.index) })
 	} else if m.options.ReadAhead == 0 {
+		forecasts = m.applyPageBounds(forecasts)
 		m.addSpareMatches(forecasts, rowCount)
+		m.addLookahead(forecasts, len(indexes))
 	}
 	for _, forecast := range forecasts {
-		m.requestMatches(forecast)
+		if !m.requestRange(forecast.index, forecast.matchCount) {
+			m.requestMatches(forecast)
+		}
 	}
 }
 
@@ -94,7 +100,7 @@ func (m *timeMerge) listOpenHeads(indexes []int, rowCount int) (forecasts []head
 		if isLikely {
 			likelyCount++
 		}
-		isAffordable := !m.plan.Sources[index].HasTightQuota || rank < likelyCount+likelyCount/likelyHeadsPerSpare
+		isAffordable := !m.plan.Sources[index].HasTightQuota || m.hasStoredHorizon() || rank < likelyCount+likelyCount/likelyHeadsPerSpare
 		if isAffordable && !m.isLastBatch(index) {
 			rowsAfter := (1 + repeatRate) / 2 * min(max(pageRows-rowsBefore+deviation, 0), float64(rowCount-headCount))
 			repeats := float64(shares[index] * rowsAfter)
@@ -130,11 +136,53 @@ func (m *timeMerge) appendRoundedTies(forecasts []headForecast, last iterator.Ke
 	return forecasts
 }
 
+// applyPageBounds removes the sources whose heads follow the stored horizon, and limits the others to their bounds.
+func (m *timeMerge) applyPageBounds(forecasts []headForecast) (needed []headForecast) {
+	if !m.hasStoredHorizon() {
+		return forecasts
+	}
+	for _, forecast := range forecasts {
+		bound, isNeeded := m.findPageBound(forecast.index)
+		if !isNeeded {
+			continue
+		}
+		forecast.maxMatchCount = min(forecast.maxMatchCount, int64(bound.MatchCount)+1)
+		forecast.matchCount = min(forecast.matchCount, forecast.maxMatchCount)
+		if bound.IsExact {
+			forecast.matchCount, forecast.repeats = forecast.maxMatchCount, float64(forecast.maxMatchCount-2)
+			forecast.isExact, forecast.isLikely, forecast.isNear = true, true, true
+		}
+		needed = append(needed, forecast)
+	}
+	return needed
+}
+
+// addLookahead extends forecasts by the rows that prove the next horizon, if that can spare some of sourceCount sources a request.
+func (m *timeMerge) addLookahead(forecasts []headForecast, sourceCount int) {
+	var deliveringCount float64
+	for _, share := range m.listShares() {
+		deliveringCount += 1 - raise(1-share, int64(m.pageSize))
+	}
+	if float64(sourceCount)-deliveringCount < minSavedSources || m.missCount > 0 {
+		return
+	}
+	for index := range forecasts {
+		forecast := &forecasts[index]
+		planned := m.plan.Sources[forecast.index]
+		replyCount := int64(float64(planned.Window) / m.state.Sources[forecast.index].EstimateRowsPerMatch(planned))
+		expected := min(forecast.repeats+1, float64(forecast.maxMatchCount))
+		forecast.matchCount = max(forecast.matchCount, min(int64(expected)+1+m.countLookahead(expected), replyCount))
+	}
+}
+
 // addSpareMatches moves the counts of forecasts toward their bounds, for a page of rowCount rows.
 func (m *timeMerge) addSpareMatches(forecasts []headForecast, rowCount int) {
 	var modeled []*headForecast
 	for index := range forecasts {
 		forecast := &forecasts[index]
+		if forecast.isExact {
+			continue
+		}
 		state, planned := &m.state.Sources[forecast.index], m.plan.Sources[forecast.index]
 		maxCount := int64(float64(planned.Window) / state.EstimateRowsPerMatch(planned))
 		isModeled := state.HasHead && !state.IsBursty
@@ -152,6 +200,9 @@ func (m *timeMerge) addSpareMatches(forecasts []headForecast, rowCount int) {
 		}
 	}
 	budget := spareBaseRows + int64(spareRowsPerRow*float64(rowCount))
+	if m.hasStoredHorizon() && !m.mayHaveBursts() {
+		budget = int64(spareScale * float64(budget))
+	}
 	factor := sort.Search(maxSpareFactor*spareFactorScale, func(factor int) bool {
 		var total int64
 		for _, forecast := range modeled {

@@ -45,6 +45,8 @@ type Source struct {
 	CanExpire bool
 	// HasTightQuota is true if the source declares so few requests a second that they matter more than round trips.
 	HasTightQuota bool
+	// CanEndRange is true if a demand with a horizon makes the source send no row beyond it.
+	CanEndRange bool
 	// MaxLimit is source.Capabilities.MaxLimit.
 	MaxLimit int
 	// MaxReplies, if positive, is the number of the source's replies at which a page ends with scan_limit.
@@ -96,6 +98,8 @@ type State struct {
 	// Horizon is a key up to which the sources held HorizonRowCount further rows when they were last read.
 	Horizon         iterator.Key
 	HorizonRowCount int
+	// PageBounds lists the sources that may have a row up to Horizon, in order. Its elements never change.
+	PageBounds []PageBound
 	// HasFailures is true if a source was passed over on the way to this state. A token does not hold it.
 	HasFailures bool
 	// Sources is parallel to the plan's sources.
@@ -179,7 +183,7 @@ func (s *State) Clone() *State {
 
 // Restart makes the walk read the source at index again from its start.
 func (s *State) Restart(index int) {
-	s.StallCost = 0
+	s.StallCost, s.HorizonRowCount = 0, 0
 	current := &s.Sources[index]
 	*current = SourceState{
 		RowCount: current.RowCount, IsRestarted: true,
@@ -189,7 +193,7 @@ func (s *State) Restart(index int) {
 
 // Drop removes the remaining rows of the source at index from the walk.
 func (s *State) Drop(index int) {
-	s.StallCost = 0
+	s.StallCost, s.HorizonRowCount = 0, 0
 	s.Sources[index] = SourceState{Status: Dropped, RowCount: s.Sources[index].RowCount}
 }
 

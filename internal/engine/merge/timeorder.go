@@ -38,6 +38,7 @@ type consumption struct{ rowCount, matchCount int64 }
 
 // mergeByTime fills the page with the matches of least key.
 func (w *Walk) mergeByTime() error {
+	w.state.raiseBounds()
 	sourceCount := len(w.inputs)
 	merge := timeMerge{Walk: w, heads: make([]Head, sourceCount), learned: make([]consumption, sourceCount)}
 	for index := range w.inputs {

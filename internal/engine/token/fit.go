@@ -272,6 +272,9 @@ func (f *fitting) write(widths []int) bool {
 	if f.excessWidth = f.boundsWidth - freeWidth; f.hasBounds {
 		encoder.writeBounds(&state, freeWidth)
 	}
+	if f.excessWidth <= 0 {
+		encoder.writeForecast(&state, maxPayloadWidth-f.token.reservedWidth-writer.GetWidth())
+	}
 	f.payload = writer.Finish()
 	return f.excessWidth <= 0
 }

@@ -128,7 +128,6 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 	}
 	if c.plan.Order != api.OrderInterleave {
 		bitstream.CodeBits(c.Codec, &state.Pace, merge.PaceWidth)
-		c.codeHorizon(state)
 	}
 	c.codeInteger(&state.LimitedScanRows, merge.MaxScannedRows)
 }

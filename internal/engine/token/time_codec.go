@@ -84,15 +84,6 @@ func (c *stateCodec) codeFirstWatermark(state *merge.State) {
 	}
 }
 
-// codeHorizon writes or reads merge.State.Horizon, as its difference from the watermark.
-func (c *stateCodec) codeHorizon(state *merge.State) {
-	c.previousValue = c.boundBase
-	if c.CodeFlag(state.HorizonRowCount > 0) {
-		c.CodeKey(&state.Horizon)
-		bitstream.CodeBits(c.Codec, &state.HorizonRowCount, pageSizeWidth)
-	}
-}
-
 // selectBoundUnit returns the index of the finest grid that reaches the bound of state from boundBase, and in which one
 // interval holds all that may be the key of its head.
 func (c *stateCodec) selectBoundUnit(state *merge.SourceState) int {

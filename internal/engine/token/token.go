@@ -129,7 +129,10 @@ func DecodePayload(payload Payload, directory *Directory) (*Token, error) {
 	assignSlotWidths(walkPlan)
 	opened.State = &merge.State{Sources: make([]merge.SourceState, len(walkPlan.Sources))}
 	decoder.level = levels[levelIndex]
-	if decoder.codeState(opened.State); decoder.Reader.Err() != nil {
+	if decoder.codeState(opened.State); !decoder.Reader.IsAtEnd() {
+		decoder.codeForecast(opened.State)
+	}
+	if decoder.Reader.Err() != nil {
 		return nil, errMalformed
 	}
 	return opened, nil

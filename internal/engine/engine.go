@@ -68,9 +68,7 @@ type boundSource struct {
 	*Source
 	capabilities  source.Capabilities
 	hasTimeRanges bool
-	// hasRangeEnds is true if the source also applies the bound that ends a range of times.
-	hasRangeEnds bool
-	rowSize      prefetch.RowSize
+	rowSize       prefetch.RowSize
 }
 
 // canSeekTime reports whether a walk can start the source at any time.
@@ -88,7 +86,6 @@ func New(options Options) (*Engine, error) {
 	var inputs []plan.Input
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}
-		_, bound.hasRangeEnds = plan.DescribeRange(configured.Connector, plan.GetTimeOrdering(source.OrderNewest))
 		engine.sources = append(engine.sources, bound)
 		engine.sourcesByName[bound.Name] = bound
 		inputs = append(inputs, plan.Input{Name: bound.Name, Connector: bound.Connector})

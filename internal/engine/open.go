@@ -9,7 +9,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/suggest"
-	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
@@ -339,7 +338,7 @@ func (w *openedWalk) authorize() error {
 		}
 		limits := w.sources[index].Policy.GetDeclaredLimits()
 		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
-		planned[index].CanEndRange = w.sources[index].hasRangeEnds && planned[index].Method.Class == iterator.ClassSeekable
+		planned[index].IsRemote = w.sources[index].capabilities.AppliesWholeFilter
 		if planned[index].IsFiltered {
 			planned[index].MaxLimit = w.sources[index].Connector.Capabilities().MaxLimit
 		}

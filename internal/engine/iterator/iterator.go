@@ -60,6 +60,8 @@ type Demand struct {
 	MinRowCount int64
 	// MinMatchCount extends the scan up to MaxRowCount rows while fewer rows than this have matched.
 	MinMatchCount, MaxRowCount int64
+	// ExtensionEnd, if it has a value, ends that extension once a row has a greater key.
+	ExtensionEnd Key
 	// Horizon, if it has a value, ends the scan once a row has a greater key, whatever the counts say.
 	Horizon Key
 	// ExpectedRowCount is the number of rows that the merge will probably consume. An iterator whose source has one
@@ -90,6 +92,7 @@ func (p *Progress) CountMissingRows(demand *Demand) int64 {
 		return 0
 	case p.RowCount < demand.MinRowCount:
 		return demand.MinRowCount - p.RowCount
+	case demand.ExtensionEnd.HasValue() && p.LowerBound.Compare(demand.ExtensionEnd) > 0:
 	case p.MatchCount < demand.MinMatchCount:
 		return max(demand.MaxRowCount-p.RowCount, 0)
 	}

@@ -21,7 +21,7 @@ const DensityWidth = 2
 // densityClasses holds, for each Density but zero, the greatest number of such rows and the matches to ask for, both as
 // shares of the page size.
 var densityClasses = [1 << DensityWidth]struct{ maxShare, requestedShare float64 }{
-	{math.Inf(1), 1}, {0.12, 0.36}, {0.03, 0.16}, {0.008, 0.06},
+	{math.Inf(1), 1}, {0.12, 0.31}, {0.03, 0.13}, {0.008, 0.05},
 }
 
 const (
@@ -49,7 +49,7 @@ func (m *timeMerge) forecastFrontier() {
 		matchCount := rowCount + 1
 		switch {
 		case state.HasHead && m.inputs[index].batch == nil:
-			matchCount = min(matchCount, minFrontierMatches+int(densityScale*densityClasses[state.Density].requestedShare*float64(m.pageSize)))
+			matchCount = min(matchCount, minFrontierMatches+int(densityClasses[state.Density].requestedShare*float64(m.pageSize)))
 		case !state.HasHead:
 			matchCount = min(matchCount, max(maxUnknownRows/unknownCount, minFrontierMatches))
 		}
@@ -58,13 +58,14 @@ func (m *timeMerge) forecastFrontier() {
 			if !isNeeded {
 				continue
 			}
+			if m.plan.Sources[index].IsRemote {
+				matchCount = min(minFrontierMatches+(matchCount-minFrontierMatches+1)/2, m.pageSize/4+minFrontierMatches)
+			}
 			if matchCount = min(matchCount, bound.MatchCount+minFrontierMatches); bound.IsExact {
 				matchCount = bound.MatchCount + max(1+int(m.countLookahead(float64(bound.MatchCount))), minFrontierMatches)
 			}
 		}
-		if !m.requestRange(index, int64(matchCount)) {
-			m.requestAtFrontier(index, matchCount, len(indexes))
-		}
+		m.requestAtFrontier(index, matchCount, len(indexes))
 	}
 }
 
@@ -111,7 +112,7 @@ func (m *timeMerge) requestAtFrontier(index, matchCount, sourceCount int) {
 		rowCount = min(rowCount, max(planned.getReplyRows(), minFrontierMatches))
 	}
 	if current.requestedRows <= current.rowCount+int64(current.countBufferedRows()) {
-		m.request(index, iterator.Demand{MinRowCount: rowCount, ExpectedRowCount: 1})
+		m.request(index, m.extendToHorizon(index, iterator.Demand{MinRowCount: rowCount, ExpectedRowCount: 1}))
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	headMargin = 2.5
 	// repeatMargin is the number of standard deviations that is added to the rows of each source. All of some 40 must have enough.
 	repeatMargin = 4.0
+	// gapMargin is the number of standard deviations that is added to the rows which hold the matches of a filtered source.
+	gapMargin = 2.5
 	// spareBaseRows and spareRowsPerRow make up the rows to which those counts are raised together. A page of 50 from 60 equal
 	// sources uses all of them by the model.
 	spareBaseRows, spareRowsPerRow = 160, 1.5
@@ -73,9 +75,7 @@ func (m *timeMerge) forecastHeads() {
 		m.addLookahead(forecasts, len(indexes))
 	}
 	for _, forecast := range forecasts {
-		if !m.requestRange(forecast.index, forecast.matchCount) {
-			m.requestMatches(forecast)
-		}
+		m.requestMatches(forecast)
 	}
 }
 
@@ -84,6 +84,7 @@ func (m *timeMerge) listOpenHeads(indexes []int, rowCount int) (forecasts []head
 	shares, repeatRate, pageRows := m.listShares(), m.getRepeatRate(), float64(rowCount)
 	var repeatsBefore, variance, openShare float64
 	var headCount, likelyCount int
+	isHorizonTight := m.isHorizonTight()
 	for rank, index := range indexes {
 		state := &m.state.Sources[index]
 		if state.HasHead {
@@ -100,7 +101,7 @@ func (m *timeMerge) listOpenHeads(indexes []int, rowCount int) (forecasts []head
 		if isLikely {
 			likelyCount++
 		}
-		isAffordable := !m.plan.Sources[index].HasTightQuota || m.hasStoredHorizon() || rank < likelyCount+likelyCount/likelyHeadsPerSpare
+		isAffordable := !m.plan.Sources[index].HasTightQuota || isHorizonTight || rank < likelyCount+likelyCount/likelyHeadsPerSpare
 		if isAffordable && !m.isLastBatch(index) {
 			rowsAfter := (1 + repeatRate) / 2 * min(max(pageRows-rowsBefore+deviation, 0), float64(rowCount-headCount))
 			repeats := float64(shares[index] * rowsAfter)
@@ -163,7 +164,7 @@ func (m *timeMerge) addLookahead(forecasts []headForecast, sourceCount int) {
 	for _, share := range m.listShares() {
 		deliveringCount += 1 - raise(1-share, int64(m.pageSize))
 	}
-	if float64(sourceCount)-deliveringCount < minSavedSources || m.missCount > 0 {
+	if float64(sourceCount)-deliveringCount < minSparedSources || m.missCount > 0 {
 		return
 	}
 	for index := range forecasts {
@@ -180,7 +181,7 @@ func (m *timeMerge) addSpareMatches(forecasts []headForecast, rowCount int) {
 	var modeled []*headForecast
 	for index := range forecasts {
 		forecast := &forecasts[index]
-		if forecast.isExact {
+		if forecast.isExact || m.plan.Sources[forecast.index].IsRemote && m.hasStoredHorizon() {
 			continue
 		}
 		state, planned := &m.state.Sources[forecast.index], m.plan.Sources[forecast.index]
@@ -201,7 +202,7 @@ func (m *timeMerge) addSpareMatches(forecasts []headForecast, rowCount int) {
 	}
 	budget := spareBaseRows + int64(spareRowsPerRow*float64(rowCount))
 	if m.hasStoredHorizon() && !m.mayHaveBursts() {
-		budget = int64(spareScale * float64(budget))
+		budget = int64(calmSpareShare * float64(budget))
 	}
 	factor := sort.Search(maxSpareFactor*spareFactorScale, func(factor int) bool {
 		var total int64
@@ -224,6 +225,9 @@ func (m *timeMerge) requestMatches(forecast headForecast) {
 	state, planned := &m.state.Sources[forecast.index], m.plan.Sources[forecast.index]
 	rowsPerMatch, window := state.EstimateRowsPerMatch(planned), int64(planned.Window)
 	demand := iterator.Demand{MinRowCount: int64(float64(forecast.matchCount) * rowsPerMatch)}
+	if m.hasStoredHorizon() { // The counts then have no spare matches that would cover a run of rows without one.
+		demand.MinRowCount += int64(gapMargin * math.Sqrt(float64(forecast.matchCount)*rowsPerMatch*(rowsPerMatch-1)))
+	}
 	switch {
 	case m.options.ReadAhead > 0:
 		demand.MinRowCount = min(demand.MinRowCount, max(planned.countScannableRows(MaxScannedRows)/int64(len(m.heads)), 4*forecast.matchCount))
@@ -237,5 +241,5 @@ func (m *timeMerge) requestMatches(forecast headForecast) {
 	if forecast.isLikely {
 		demand.ExpectedRowCount = 1 + int64(max(forecast.repeats-math.Sqrt(forecast.repeats), 0)*rowsPerMatch)
 	}
-	m.request(forecast.index, m.startWithSample(forecast.index, demand))
+	m.request(forecast.index, m.extendToHorizon(forecast.index, m.startWithSample(forecast.index, demand)))
 }

@@ -3,31 +3,23 @@ package merge
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
-	"strconv"
 
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
-
-func knob(name string, value float64) float64 {
-	if parsed, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
-		return parsed
-	}
-	return value
-}
 
 // A page of a time order ends with rows that it has read and not delivered, and with the head of every other source. Their
 // keys prove a horizon, up to which the next page is full, and bound the rows of each source in it. The next page asks only
 // the sources with a head before the horizon, and reads beyond it for the horizon after that.
 // journal/decisions/horizon.md has the measurements.
-var (
-	lookaheadFactor = knob("LF", 1)
-	lookaheadMargin = knob("LM", 1)
-	minSavedSources = knob("MS", 2)
-	spareScale      = knob("SS", 1)
-	densityScale    = knob("DS", 1)
-	usesEndKey      = knob("EK", 0)
+const (
+	// A source reads ahead from minLookaheadMatches expected matches on, if the walk has minSparedSources sources more
+	// than a page has rows of.
+	minLookaheadMatches, minSparedSources = 1.5, 2
+	// A walk may have bursts during its first minCalmPageCount pages, if burstyShare of its sources had one lately, or if
+	// State.Burstiness exceeds maxCalmBurstiness. Otherwise it asks for calmSpareShare of the spare rows.
+	minCalmPageCount, burstyShare, maxCalmBurstiness = 5, 0.1, burstinessScale * 3 / 2
+	calmSpareShare                                   = 0.25
 )
 
 // PageBound is the greatest number of rows of one source in the next page, if no source changes.
@@ -127,7 +119,7 @@ func (m *timeMerge) listPageBounds(known []knownRow) (bounds []PageBound) {
 			return cmp.Or(row.compare(end), -1)
 		})
 		unseenCount := len(known) - countBefore
-		matchCount := min(knownCounts[index]+unseenCount, len(known))
+		matchCount := min(max(knownCounts[index]+unseenCount, 1), len(known))
 		bounds = append(bounds, PageBound{SourceIndex: index, MatchCount: matchCount, IsExact: unseenCount == 0})
 	}
 	return bounds
@@ -147,6 +139,18 @@ func (m *timeMerge) findPageBound(index int) (bound PageBound, isNeeded bool) {
 	return bound, bound.MatchCount > 0
 }
 
+// isHorizonTight reports whether the stored horizon lies near the end of the page, since most rows before it come from
+// sources that were read beyond it.
+func (m *timeMerge) isHorizonTight() bool {
+	exactCount := 0
+	for _, bound := range m.start.PageBounds {
+		if bound.IsExact {
+			exactCount += bound.MatchCount
+		}
+	}
+	return m.hasStoredHorizon() && 2*exactCount >= m.pageSize
+}
+
 // raiseBounds moves the bounds of the sources without a PageBound past the horizon. A token rounds a bound down, and the
 // merge would have to read such a source only to order it.
 func (s *State) raiseBounds() {
@@ -154,6 +158,9 @@ func (s *State) raiseBounds() {
 	for index := 0; index < len(s.Sources) && s.HorizonRowCount > 0; index++ {
 		switch current := &s.Sources[index]; {
 		case len(listed) > 0 && listed[0].SourceIndex == index:
+			if listed[0].MatchCount == 0 && current.Bound.Compare(s.Horizon) < 0 { // Its head ties with the horizon.
+				current.Bound = s.Horizon
+			}
 			listed = listed[1:]
 		case current.Status == Active && current.Bound.Compare(s.Horizon) <= 0:
 			current.Bound = s.Horizon.GetSuccessor()
@@ -163,39 +170,30 @@ func (s *State) raiseBounds() {
 
 // countLookahead returns the matches that a source with about matchCount rows in this page reads for the next horizon.
 func (m *timeMerge) countLookahead(matchCount float64) int64 {
-	if matchCount < 1.5 {
+	if matchCount < minLookaheadMatches {
 		return 0
 	}
-	return min(int64(lookaheadFactor*matchCount+lookaheadMargin*math.Sqrt(matchCount)), int64(m.pageSize)-1)
+	return min(int64(matchCount+math.Sqrt(matchCount)), int64(m.pageSize)-1)
 }
 
-var endSpan, endGaps, minEndCount = knob("ES", 1.2), knob("EG", 2), knob("EM", 7)
-
-// requestRange asks the source at index for all its rows up to the next horizon, if that is cheaper than matchCount
-// rows, and reports whether it has. A burst then takes no second round trip.
-func (m *timeMerge) requestRange(index int, matchCount int64) bool {
-	planned, state := m.plan.Sources[index], &m.state.Sources[index]
-	if usesEndKey == 0 || !m.hasStoredHorizon() || !planned.CanEndRange || planned.IsFiltered || float64(matchCount) < minEndCount {
-		return false
+// extendToHorizon returns demand so that a gateway reads on until the source at index has given all its rows of the page.
+// Only the local round trips to the source then depend on the forecast.
+func (m *timeMerge) extendToHorizon(index int, demand iterator.Demand) iterator.Demand {
+	planned := m.plan.Sources[index]
+	if !planned.IsRemote || !m.hasStoredHorizon() || demand.MinMatchCount > 0 {
+		return demand
 	}
 	bound, _ := m.findPageBound(index)
-	head := m.heads[index].Key
-	span := measureSpan(m.start.Watermark.Key, m.start.Horizon)
-	if bound.IsExact || !head.HasValue() || span == 0 {
-		return false
+	demand.MinMatchCount, demand.ExtensionEnd = int64(bound.MatchCount)+1, m.start.Horizon
+	demand.MaxRowCount = demand.MinMatchCount + int64(m.pageSize)/2
+	if planned.IsFiltered {
+		demand.MaxRowCount = int64(2 * float64(demand.MaxRowCount) * m.state.Sources[index].EstimateRowsPerMatch(planned))
 	}
-	distance := max(measureSpan(head, m.start.Horizon)+float64(endSpan*span), float64(endGaps*state.Spacing))
-	end := iterator.Key{Major: head.Major + uint64(min(distance, 1<<61))}
-	rowCount := min(int64(bound.MatchCount+m.pageSize/2), max(int64(planned.Window), matchCount))
-	m.request(index, iterator.Demand{MinRowCount: rowCount, ExpectedRowCount: 1, Horizon: end})
-	return true
+	return demand
 }
-
-var burstShare = knob("BS", 0.05)
 
 // mayHaveBursts reports whether the walk is too young to tell, or has seen several sources with bursts.
 func (m *timeMerge) mayHaveBursts() bool {
-	const minPageCount = 5
 	var burstyCount, sourceCount float64
 	for index := range m.state.Sources {
 		if state := &m.state.Sources[index]; state.HasRemainingRows() {
@@ -205,5 +203,6 @@ func (m *timeMerge) mayHaveBursts() bool {
 			}
 		}
 	}
-	return m.state.RowOffset < minPageCount*int64(m.pageSize) || burstyCount >= burstShare*sourceCount || m.state.Burstiness > 2*burstinessScale*3/4
+	return m.state.RowOffset < minCalmPageCount*int64(m.pageSize) || burstyCount >= burstyShare*sourceCount ||
+		m.state.Burstiness > maxCalmBurstiness
 }

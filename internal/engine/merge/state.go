@@ -45,8 +45,8 @@ type Source struct {
 	CanExpire bool
 	// HasTightQuota is true if the source declares so few requests a second that they matter more than round trips.
 	HasTightQuota bool
-	// CanEndRange is true if a demand with a horizon makes the source send no row beyond it.
-	CanEndRange bool
+	// IsRemote is true if a gateway serves a whole demand in one round trip.
+	IsRemote bool
 	// MaxLimit is source.Capabilities.MaxLimit.
 	MaxLimit int
 	// MaxReplies, if positive, is the number of the source's replies at which a page ends with scan_limit.

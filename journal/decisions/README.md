@@ -27,6 +27,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [gateway-parity](gateway-parity.md) | A gateway that changes nothing but speed |
 | [gateway](gateway.md) | Gateway: reporting progress without breaking the order |
 | [hedging](hedging.md) | Hedging |
+| [horizon](horizon.md) | The horizon: whom the next page of a time order asks |
 | [imap-download-budget](imap-download-budget.md) | A daily download budget for Gmail |
 | [imap-folders](imap-folders.md) | IMAP: whole accounts, large folders, and servers that answer differently |
 | [imap-refused-folders](imap-refused-folders.md) | A refused folder or mailbox is a row |

@@ -24,7 +24,7 @@ A cell has the requests of a page, the rows fetched for each one needed, and the
 | Horizon and counts, with the same budget of spare rows | 6.6, 4.4, 1.0% | 38.8, 6.7, 0 | 41, 8.8, 0.5% |
 | That, with 30% of the spare rows, and 70% of the rows by density | 6.6, 4.3, 1.3% | 38.9, 4.6, 0.07% | 42, 5.5, 3.8% |
 | That, with 10% and 50% | 7.1, 4.3, 1.8% | 38.9, 4.6, 0.07% | 44, 5.0, 17% |
-| A range that ends at the next horizon in place of a limit (LOSER) | 6.8, 4.2, 0.9% | 42.0, 4.3, 0 | 55, 4.3, 0.25% |
+| A range that ends at the next horizon in place of a limit (commit 412d255b) | 6.8, 4.2, 0.9% | 42.0, 4.3, 0 | 55, 4.3, 0.25% |
 | The same for every source that is asked for 4 rows or more | 6.8, 4.2, 0.9% | 42.1, 4.3, 0 | 143, 3.3, 0.25% |
 | **Counts; a quarter of the spare rows unless the walk has seen bursts; bounds raised past the horizon** | **6.7, 4.5, 1.0%** | **38.9, 4.6, 0.07%** | **40.5, 5.6, 0** |
 

@@ -45,7 +45,7 @@ func (s *modelSource) waitForLatency(ctx context.Context, request source.PageReq
 }
 
 func (s *modelSource) recordReply(request source.PageRequest, rows []modelRow, start, end int) {
-	if s.changeChance > 0 && (s.hidesOffsets || s.capabilities.CursorType != source.CursorOpaque) {
+	if s.changeChance > 0 && (s.hidesOffsets || s.isAddressable()) {
 		s.replies = append(s.replies, modelReply{stream: formatStream(request), rows: rows, start: start, end: end})
 	}
 }

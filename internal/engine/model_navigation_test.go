@@ -22,9 +22,13 @@ func TestNavigationAcrossInsertions(t *testing.T) {
 
 // checkNavigation gives changeChance to each modelSource.
 func checkNavigation(t *testing.T, random *rand.Rand, changeChance float64) {
+	checkNavigationOf(t, random, changeChance, newModelSource)
+}
+
+func checkNavigationOf(t *testing.T, random *rand.Rand, changeChance float64, createSource func(*rand.Rand, int, bool) *modelSource) {
 	var sources []*modelSource
 	for sourceCount := pick(random, 1, 2, 4); len(sources) < sourceCount; {
-		created := newModelSource(random, 80, true)
+		created := createSource(random, 80, true)
 		created.changesLeft = pick(random, 0, 3, 30)
 		created.changeChance = changeChance
 		// Rows without a time count as the oldest in a source that has no other row, so they must do so in every source.

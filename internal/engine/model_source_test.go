@@ -123,6 +123,27 @@ func newModelSource(random *rand.Rand, maxRows int, isSortable bool) *modelSourc
 	return s
 }
 
+// newKeysetModelSource is newModelSource for a source that gives each row a cursor. Its connector orders the ties, and a
+// quarter of such sources have cursors that it cannot check.
+func newKeysetModelSource(random *rand.Rand, maxRows int, isSortable bool) *modelSource {
+	for {
+		s := newModelSource(random, maxRows, isSortable)
+		if !s.ranksByID {
+			continue
+		}
+		capabilities := &s.capabilities
+		capabilities.CursorType, capabilities.FixedPageSize, s.hidesOffsets = source.CursorKeyset, false, false
+		capabilities.OpaqueRowCursors = random.IntN(4) == 0 && isSortable
+		capabilities.ReversesTies = !capabilities.OpaqueRowCursors
+		capabilities.ReversesCursors = capabilities.ReversesTies && random.IntN(2) == 0
+		return s
+	}
+}
+
+func (s *modelSource) isAddressable() bool {
+	return s.capabilities.CursorType == source.CursorOffset || s.capabilities.CursorType == source.CursorPageNumber
+}
+
 func (s *modelSource) insertRow(isNearby bool) (id string) {
 	row := modelRow{second: 1 + s.random.IntN(s.secondCount), id: s.unusedIDs[0], isMatch: s.random.Float64() < s.matchShare}
 	s.unusedIDs = s.unusedIDs[1:]
@@ -236,7 +257,7 @@ func (s *modelSource) buildReply(request source.PageRequest) ([]modelRow, source
 	switch {
 	case s.capabilities.CursorType == source.CursorPageNumber:
 		start *= s.capabilities.MaxPageSize
-	case s.capabilities.CursorType == source.CursorOpaque && request.Cursor.Valid:
+	case !s.isAddressable() && request.Cursor.Valid:
 		_, _ = fmt.Sscanf(request.Cursor.Value, modelCursorFormat, &generation, &emptyCount, &last.second, &last.rank)
 		start = last.rank
 		if !s.hidesOffsets {
@@ -244,7 +265,7 @@ func (s *modelSource) buildReply(request source.PageRequest) ([]modelRow, source
 		}
 	}
 	switch {
-	case generation != s.generation:
+	case generation != s.generation && s.capabilities.CursorType != source.CursorKeyset:
 		return nil, source.Cursor{}, source.Errorf(api.SourceCursorExpired, "status 410")
 	case s.sendsEmptyReplies && request.Cursor.Valid && emptyCount < last.rank%3:
 		return nil, source.NewCursor(fmt.Sprintf(modelCursorFormat, generation, emptyCount+1, last.second, last.rank)), nil
@@ -290,6 +311,9 @@ func (s *modelSource) FetchPage(ctx context.Context, request source.PageRequest,
 		}
 		if _, err := parsed.Parse(text); err != nil {
 			return source.Cursor{}, err
+		}
+		if s.capabilities.CursorType == source.CursorKeyset {
+			parsed.Cursor = fmt.Appendf(nil, modelCursorFormat, 0, 0, row.second, row.rank)
 		}
 		if err := yield(&parsed); err != nil {
 			return source.Cursor{}, err

@@ -15,6 +15,7 @@ declare namespace Api {
     drop_sources?: string[];
     restart_sources?: string[];
     profile?: boolean;
+    terms?: string[];
   }
 
   interface Row {
@@ -95,6 +96,7 @@ declare namespace Api {
     detail: string;
     sources?: SourceFailure[];
     position?: number;
+    invalid_terms?: { index: number; term: string; detail: string; position?: number }[];
     retry_after_seconds?: number;
     profile?: Profile;
   }
@@ -136,6 +138,26 @@ declare namespace Api {
     unverified_sources?: string[];
     source_count: number;
     unread_rows?: UnreadRows;
+    rows_scanned?: number;
+    skipped_sources?: SourceFailure[];
+    notices?: SourceFailure[];
+    counts_by_term?: TermCount[];
+    counts_by_term_and_source?: TermCount[];
+    counts_by_term_and_custodian?: TermCount[];
+    too_many_custodians?: boolean;
+  }
+
+  interface TermCount {
+    term: string;
+    source?: string;
+    custodian?: string;
+    count: number;
+    unique_count: number;
+  }
+
+  interface Person {
+    name: string;
+    identifiers: string[];
   }
 
   type CountLine = (Counts & { page_token?: string; end?: boolean }) | { error: Problem };
@@ -155,6 +177,7 @@ declare namespace Api {
     text: string;
     prefix?: boolean;
     wildcard?: boolean;
+    regex?: boolean;
     ignore_accents?: boolean;
   }
 

@@ -32,6 +32,9 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !command.Flags().Changed("federation") && !command.Flags().Changed("records") {
+				options.PeopleFile = demo.FormatPeopleFile()
+			}
 			return demo.Run(command.Context(), options, command.OutOrStdout())
 		},
 	}

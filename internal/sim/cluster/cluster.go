@@ -32,6 +32,8 @@ type Options struct {
 	EngineCount int
 	// HasPeers lists the engine nodes under peers, so that each source has owners among them.
 	HasPeers bool
+	// PeopleFile, if not nil, is the content of the nodes' people_file, unless Directory already has one.
+	PeopleFile []byte
 	// EngineMaxProcs and SourceMaxProcs set GOMAXPROCS. Zero means all cores for an engine, and an equal share of
 	// them for a source, because idle schedulers spin (journal/decisions/simulator.md).
 	EngineMaxProcs, SourceMaxProcs int
@@ -238,10 +240,20 @@ func (c *Cluster) writeEngineFiles(ctx context.Context) error {
 		addresses[index] = source.Address
 	}
 	settings := *c.options.Federation
+	settings.Engine = map[string]any{}
 	if c.options.HasPeers {
-		settings.Engine = map[string]any{"peers": c.listEngineAddresses()}
-		maps.Copy(settings.Engine, c.options.Federation.Engine)
+		settings.Engine["peers"] = c.listEngineAddresses()
 	}
+	if c.options.PeopleFile != nil {
+		path := filepath.Join(c.Directory, "people.yaml")
+		settings.Engine["people_file"] = filepath.Base(path)
+		if _, err := os.Stat(path); err != nil {
+			if err := os.WriteFile(path, c.options.PeopleFile, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	maps.Copy(settings.Engine, c.options.Federation.Engine)
 	config, err := settings.BuildEngineConfig(addresses)
 	if err != nil {
 		return err

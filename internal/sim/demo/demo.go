@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/fedsearch/fedsearch/internal/sim/cluster"
+	"github.com/fedsearch/fedsearch/internal/sim/dataset"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
@@ -64,6 +65,14 @@ func Run(ctx context.Context, options cluster.Options, output io.Writer) (err er
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// FormatPeopleFile gives each generated custodian the address under which the generated mails name that person.
+func FormatPeopleFile() (text []byte) {
+	for _, name := range dataset.Custodians {
+		text = fmt.Appendf(text, "- {name: %[1]s, identifiers: [%[1]s, %[1]s@example.com]}\n", name)
+	}
+	return text
 }
 
 func writeProcessTable(running *cluster.Cluster) error {

@@ -1,6 +1,14 @@
 import { Address } from "./model/address.js";
 import { BookmarkStore } from "./model/bookmarks.js";
-import { fetchExplanation, fetchPage, fetchSession, fetchSources, getProblem, streamLines } from "./model/client.js";
+import {
+  fetchExplanation,
+  fetchPage,
+  fetchPeople,
+  fetchSession,
+  fetchSources,
+  getProblem,
+  streamLines,
+} from "./model/client.js";
 import { CopyIndex } from "./model/copies.js";
 import { getRowNumber } from "./model/format.js";
 import { Highlighter } from "./model/highlight.js";
@@ -9,13 +17,16 @@ import { describeCheck, describeRepeats } from "./model/ledger/notices.js";
 import { ReviewSession } from "./model/ledger/review-session.js";
 import { describeProblem, listNotices } from "./model/notices.js";
 import { Pager } from "./model/pager.js";
+import { People } from "./model/people.js";
 import { PreviousTokenStore } from "./model/previous-token-store.js";
+import { quoteValue } from "./model/query-text.js";
 import { ReadPageStore } from "./model/read-page-store.js";
 import { computeRowKey } from "./model/row-digest.js";
 import { detectRecoveredSources, ScanProgress } from "./model/scan-progress.js";
 import { SearchCount } from "./model/search-count.js";
 import { listHints } from "./model/search-hints.js";
 import { SignIn } from "./model/sign-in.js";
+import { TagStore } from "./model/tag-store.js";
 import { buildStartRequest, convertStartToRange } from "./model/timeline.js";
 import { WalkDescription } from "./model/walk-description.js";
 import { BookmarkMenu } from "./view/bookmark-menu.js";
@@ -27,9 +38,11 @@ import { LedgerMenu } from "./view/ledger-menu.js";
 import { NoticeList } from "./view/notice-list.js";
 import { renderCatalog, renderPageStatus } from "./view/page-status.js";
 import { ResultList } from "./view/result-list.js";
+import { ReviewMenu } from "./view/review-menu.js";
 import { SearchForm } from "./view/search-form.js";
 import { SearchHints } from "./view/search-hints.js";
 import { SourcePanel } from "./view/source-panel.js";
+import { TermDialog } from "./view/term-dialog.js";
 import { TimelineView } from "./view/timeline-view.js";
 
 /** @typedef {import("./model/screen.js").Screen} Screen */
@@ -56,7 +69,14 @@ class App {
   #walk = new WalkDescription(fetchExplanation, () => this.#handleWalkDescription());
   #scanProgress = new ScanProgress(fetchExplanation, () => this.#render());
   #count = new SearchCount(streamLines, () => this.#renderCount());
-  #reviewSession = new ReviewSession(this.#pager, openLogStore(), { fetchSession }, () => this.#render());
+  #logStore = openLogStore();
+  /** A render can save a note, so it must not start another one at once. */
+  #tagStore = new TagStore(this.#logStore, () => queueMicrotask(() => this.#render()));
+  #people = new People(fetchPeople, () => {
+    this.#form.refreshSuggestions();
+    this.#renderCount();
+  });
+  #reviewSession = new ReviewSession(this.#pager, this.#logStore, { fetchSession }, () => this.#render());
   #checks = new CheckSession({ fetchPage, fetchExplanation, fetchSources, fetchSession }, () => this.#render());
   #ledgerMenu = new LedgerMenu(this.#reviewSession, this.#checks);
   #hints = new SearchHints("hints", (query) => this.#repeatSearch({ query }));
@@ -65,13 +85,19 @@ class App {
     onGoTo: (days) => this.#goTo(days),
     onToggleCount: () => void this.#count.toggle().then(() => this.#signIn.handleProblem(this.#count.problem)),
   });
-  #form = new SearchForm({
-    onSubmit: () => this.#search(),
-    onFilterChange: () => this.#pager.screen && this.#search(),
-  });
+  /** @type {SearchForm} */
+  #form = new SearchForm(
+    {
+      onSubmit: () => this.#search(),
+      onFilterChange: () => this.#pager.screen && this.#search(),
+    },
+    this.#people,
+  );
   #resultList = new ResultList((rowKey) => this.#pager.setOpenRow(rowKey), {
     hasOriginals: (sourceName) => this.#sources.some(({ name, has_content }) => name === sourceName && has_content),
     onProblem: (problem) => this.#signIn.handleProblem(problem),
+    onShowThread: (thread) => this.#showThread(thread),
+    tagStore: this.#tagStore,
   });
   #noticeList = new NoticeList("notices", (action) => this.#runAction(action));
   #sourcePanel = new SourcePanel((problem) => this.#signIn.handleProblem(problem), this.#count);
@@ -110,6 +136,8 @@ class App {
       sourcePanel: this.#sourcePanel,
       bookmarkMenu: this.#bookmarkMenu,
     });
+    new ReviewMenu(this.#tagStore);
+    new TermDialog({ getScope: () => this.#form.getRequest(), onSearch: (request) => this.#search(request) });
     getElement("search-again", HTMLElement).onclick = () => this.#repeatSearch();
     window.addEventListener("pagehide", () => (document.body.hidden = this.#session?.auth_mode === "oidc"));
     window.addEventListener("pageshow", () => document.body.hidden && void this.#revalidateSession());
@@ -127,6 +155,10 @@ class App {
       this.#sources = sources;
       this.#session = session;
       this.#form.setSources(sources);
+      void this.#people.load();
+      void this.#tagStore
+        .open(session.user_id)
+        .then(() => (getElement("open-review", HTMLButtonElement).disabled = false));
       renderCatalog(sources, (query) => {
         this.#form.setText(query);
         this.#search();
@@ -180,6 +212,19 @@ class App {
     this.#pager.open({ ...this.#form.getRequest(), ...overrides });
     // The keys that move through the results work at once.
     if (document.activeElement?.closest("#search-form, #welcome")) getElement("results", HTMLElement).focus();
+  }
+
+  /**
+   * Searches every source that has conversations, whatever the form selects.
+   * @param {string} thread
+   */
+  #showThread(thread) {
+    const sources = this.#sources.filter(({ fields }) => fields.thread);
+    this.#search({
+      query: `thread:${quoteValue(thread)}`,
+      sources: sources.length > 0 ? sources.map(({ name }) => name) : undefined,
+      order: sources.every(({ sortable }) => sortable) ? "oldest" : "interleave",
+    });
   }
 
   /** @param {import("./model/timeline.js").Days} days */
@@ -317,7 +362,7 @@ class App {
     if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
     this.#noticeList.render([...notices, ...describeCheck(checks, sources)]);
     this.#timeline.render(screen, this.#count);
-    const { above, below } = listHints(screen, this.#walk, sources, this.#count);
+    const { above, below } = listHints(screen, this.#walk, sources, this.#count, this.#people);
     this.#hints.render(above);
     this.#remarks.render(below);
   }

@@ -276,3 +276,11 @@ export async function fetchSourceHealth() {
 export function fetchSession() {
   return fetchJson("/v1/session");
 }
+
+/**
+ * @param {string} prefix
+ * @returns {Promise<Api.Person[]>}
+ */
+export async function fetchPeople(prefix) {
+  return (await fetchJson(`/v1/people?${new URLSearchParams({ prefix })}`)).people;
+}

@@ -1,4 +1,5 @@
 import { listDecodedReadings } from "./readings.js";
+import { compileRegex } from "./regex-ranges.js";
 import { foldText, matchWildcards, removeAccents, splitCharacters, splitWords } from "./words.js";
 
 /** The fields that name people. Each may have a text field NAME_name with the display names. */
@@ -69,14 +70,18 @@ function compilePhrase(term) {
  * @param {Phrase[]} allPhrases
  * @returns {Range[]}
  */
-function findPhraseRanges(text, allPhrases) {
+function findPhraseMatches(text, allPhrases) {
   if (allPhrases.length === 0) return [];
   const decodedMatches = listDecodedReadings(text).flatMap(({ text: decoded, starts, ends }) =>
     findMatches(decoded, allPhrases).map(([start, end]) => /** @type {Range} */ ([starts[start], ends[end - 1]])),
   );
+  return [...findMatches(text, allPhrases), ...decodedMatches];
+}
+
+/** @param {Range[]} matches */
+function mergeRanges(matches) {
   /** @type {Range[]} */
   const ranges = [];
-  const matches = [...findMatches(text, allPhrases), ...decodedMatches];
   for (const match of matches.sort(([left], [right]) => left - right)) appendRange(ranges, match);
   return ranges;
 }
@@ -157,6 +162,7 @@ function chooseRules(term, name, type) {
 /** Finds the parts of a row that a query's terms match, by the rules of the query language. */
 export class Highlighter {
   #terms;
+  #regexes;
   #sources;
 
   /**
@@ -164,7 +170,12 @@ export class Highlighter {
    * @param {Api.SourceInfo[]} sources
    */
   constructor(terms, sources) {
-    this.#terms = terms.map((term) => ({ term, phrase: compilePhrase(term), matchKeyword: compileKeyword(term) }));
+    this.#regexes = terms
+      .filter(({ regex }) => regex)
+      .map(({ field, text }) => ({ field, findRanges: compileRegex(text) }));
+    this.#terms = terms
+      .filter(({ regex }) => !regex)
+      .map((term) => ({ term, phrase: compilePhrase(term), matchKeyword: compileKeyword(term) }));
     this.#sources = new Map(sources.map((source) => [source.name, source]));
   }
 
@@ -178,9 +189,12 @@ export class Highlighter {
     const type = this.#sources.get(sourceName)?.fields[fieldName]?.type;
     const terms = this.#terms.map((entry) => ({ ...entry, ...chooseRules(entry.term, fieldName.toLowerCase(), type) }));
     const phrases = terms.filter(({ byWords }) => byWords).map(({ phrase }) => phrase);
+    const regexes = this.#regexes.filter(({ field }) =>
+      field ? field.toLowerCase() === fieldName.toLowerCase() : type === "text",
+    );
     return (text) =>
       terms.some(({ byValue, matchKeyword }) => byValue && matchKeyword(text))
         ? [[0, text.length]]
-        : findPhraseRanges(text, phrases);
+        : mergeRanges([...findPhraseMatches(text, phrases), ...regexes.flatMap(({ findRanges }) => findRanges(text))]);
   }
 }

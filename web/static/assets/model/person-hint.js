@@ -1,6 +1,6 @@
 // A word without a field is not searched in the fields that say whose row it is. Users who type a name expect that it is.
 
-import { hasOpenQuote } from "./query-text.js";
+import { hasOpenQuote, quoteValue, removeDefinitions } from "./query-text.js";
 import { foldText } from "./words.js";
 
 const OWNER_FIELDS = ["custodian", "owner", "author", "assignee", "reporter", "user"];
@@ -67,13 +67,37 @@ function findPersonFilter(name, rows, fieldNames) {
 export function findPersonHint(query, terms, rows, sources) {
   const fieldNames = OWNER_FIELDS.filter((name) => sources.some(({ fields }) => fields[name]?.type === "keyword"));
   if (fieldNames.length === 0 || terms.some(({ field }) => field && fieldNames.includes(field))) return undefined;
-  const words = terms.filter(
-    ({ text, field, prefix, wildcard }) => !field && !prefix && !wildcard && !text.includes("@"),
-  );
-  for (const { text: name } of words.slice(0, MAX_TERM_COUNT)) {
+  for (const name of listBareTerms(terms).filter((text) => !text.includes("@"))) {
     const filter = findPersonFilter(name, rows, fieldNames);
     const replaced = filter && replaceTerm(query, name, `${filter.field}:${filter.value}`);
     if (replaced) return { name, field: filter.field, query: replaced };
+  }
+  return undefined;
+}
+
+/** @param {Api.Term[]} terms */
+function listBareTerms(terms) {
+  const bareTerms = terms.filter(({ field, prefix, wildcard, regex }) => !field && !prefix && !wildcard && !regex);
+  return bareTerms.slice(0, MAX_TERM_COUNT).map(({ text }) => text);
+}
+
+/**
+ * Finds a term of query that is a name in the people file, a word of such a name, or an identifier.
+ * @param {string} query
+ * @param {Api.Term[]} terms
+ * @param {Pick<import("./people.js").People, "listPeople">} people
+ * @returns {{text: string, query: string} | undefined}
+ */
+export function findListedPersonHint(query, terms, people) {
+  for (const term of listBareTerms(terms)) {
+    const person = people
+      .listPeople(term)
+      .find(({ name, identifiers }) =>
+        [name, ...name.split(/[\s.]+/), ...identifiers].some((value) => foldText(value) === foldText(term)),
+      );
+    const replaced = person && replaceTerm(removeDefinitions(query), term, `person:${quoteValue(person.name)}`);
+    if (replaced)
+      return { text: `“${term}” was searched as text, and not as the person ${person.name}.`, query: replaced };
   }
   return undefined;
 }

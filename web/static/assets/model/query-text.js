@@ -6,6 +6,8 @@ const QUOTED_TEXT = new RegExp(
   "gs",
 );
 const QUOTED_TEXT_OR_LINE_BREAK = new RegExp(String.raw`${QUOTED_TEXT.source}|[\t-\r\x85\u2028\u2029]`, "gs");
+/** The identifiers of the people of a search, which the server appends to its query. */
+const DEFINITIONS = / WITH \{"[^{]*\]\}$/;
 const DATE = String.raw`\d{4}-\d\d-\d\d`;
 const RANGE = new RegExp(String.raw`(?: time>=(${DATE}))?(?: time<=(${DATE}))?$`);
 
@@ -68,11 +70,12 @@ export function composeQuery({ text, from, to }) {
 }
 
 /**
- * The inverse of composeQuery. Any other query becomes the text.
- * @param {string} query
+ * The inverse of composeQuery. Any other query becomes the text, without the definitions of its people.
+ * @param {string} storedQuery
  * @returns {QueryParts}
  */
-export function splitQuery(query) {
+export function splitQuery(storedQuery) {
+  const query = removeDefinitions(storedQuery);
   const [range = "", from = "", to = ""] = RANGE.exec(query) ?? [];
   const head = query.slice(0, query.length - range.length);
   const parts = { text: isBalanced(head) ? head.slice(1, -1) : head, from, to };
@@ -106,4 +109,17 @@ export function locateError(query, position, isLineFault = false) {
   }
   const token = /^(?:[^\s():<>=]+|\S)/u.exec(text.slice(start))?.[0] ?? "";
   return { start, end: start + token.length };
+}
+
+/** @param {string} query */
+export function removeDefinitions(query) {
+  return query.replace(DEFINITIONS, "");
+}
+
+/**
+ * Returns text as a value that matches only itself in a keyword field.
+ * @param {string} text
+ */
+export function quoteValue(text) {
+  return /^[\p{L}\p{N}][\p{L}\p{N}.@_-]*$/u.test(text) ? text : `"${text.replace(/[\\"“”„‟＂«»]/g, "\\$&")}"`;
 }

@@ -1,5 +1,5 @@
 import { formatCount } from "./format.js";
-import { findPersonHint } from "./person-hint.js";
+import { findListedPersonHint, findPersonHint } from "./person-hint.js";
 import { describeUnreadRows } from "./unread-rows.js";
 
 /** @typedef {{text: string, query?: string}} Hint query is a search that the user may want to run next. */
@@ -23,9 +23,10 @@ export function describeSourceMatching(notices, reference) {
  * @param {import("./walk-description.js").WalkDescription} walk
  * @param {Api.SourceInfo[]} sources
  * @param {import("./search-count.js").SearchCount} count
+ * @param {import("./people.js").People} people
  * @returns {{above: Hint[], below: Hint[]}} The hints above the rows, and the remarks under them.
  */
-export function listHints(screen, { request, terms }, sources, count) {
+export function listHints(screen, { request, terms }, sources, count, people) {
   if (!screen?.lastPage || !request?.query) return { above: [], below: [] };
   const person = findPersonHint(request.query, terms, screen.rows, sources);
   const text = person && `“${person.name}” was searched as a word, and not as the ${person.field} of a row.`;
@@ -36,5 +37,6 @@ export function listHints(screen, { request, terms }, sources, count) {
       text: describeSourceMatching(screen.lastPage.notices ?? [], "The source details show what each source applies."),
     },
   ];
-  return { above: text ? [{ text, query: person.query }] : [], below: below.filter((hint) => hint.text) };
+  const personHint = findListedPersonHint(request.query, terms, people) ?? (text && { text, query: person.query });
+  return { above: personHint ? [personHint] : [], below: below.filter((hint) => hint.text) };
 }

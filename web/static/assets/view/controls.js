@@ -72,6 +72,12 @@ export function bindControls({ pager, checks, form, resultList, sourcePanel, boo
       c: () => checks.isBusy || checks.listedRows || checks.start(),
       s: openSourcePanel,
       b: () => bookmarkMenu.open(),
+      ...Object.fromEntries(
+        Array.from("123456789", (key, index) => [
+          key,
+          (/** @type {KeyboardEvent} */ { repeat }) => repeat || resultList.toggleTag(index),
+        ]),
+      ),
       Escape: () => resultList.closeDetail(),
     },
     {

@@ -3,6 +3,7 @@ import { abridgeText, assignFieldRoles, flattenValue, formatUntitled, truncateTe
 import { createDefinition, createElement, createMarkedText, createSourceLabel, getElement } from "./dom.js";
 import { createRowActions } from "./row-actions.js";
 import { createBadge, listBadges } from "./row-badges.js";
+import { TagEditor } from "./tag-editor.js";
 
 /**
  * @typedef {import("../model/highlight.js").FindRanges} FindRanges
@@ -102,6 +103,7 @@ export class DetailPane {
   #inputs = [];
   #onSelectCopy;
   #actionOptions;
+  #tagEditor;
 
   /**
    * @param {(row: Api.Row) => void} onSelectCopy
@@ -110,6 +112,7 @@ export class DetailPane {
   constructor(onSelectCopy, actionOptions) {
     this.#onSelectCopy = onSelectCopy;
     this.#actionOptions = actionOptions;
+    this.#tagEditor = new TagEditor(actionOptions.tagStore);
     this.#matchButton.addEventListener("click", () => this.showNextMatch());
   }
 
@@ -140,6 +143,7 @@ export class DetailPane {
    * @param {Highlighter} highlighter
    */
   showRow(row, group, highlighter) {
+    this.#tagEditor.showRow(row);
     const inputs = [row, group.rows.length, highlighter];
     if (inputs.every((input, index) => input === this.#inputs[index])) return;
     const { heading, fields, body } = createFields(row, highlighter);
@@ -147,6 +151,7 @@ export class DetailPane {
     const notes = listBadges({ ...group, rows: [row] }).map((badge) =>
       createElement("p", { className: "detail-note", dir: "auto" }, createBadge(badge), " ", badge.description),
     );
+    const focused = document.activeElement;
     this.#content.replaceChildren(
       createElement(
         "p",
@@ -156,11 +161,15 @@ export class DetailPane {
       ),
       createElement("h2", {}, heading),
       createRowActions(row, this.#actionOptions),
+      this.#tagEditor.element,
       ...notes,
       group.rows.length > 1 ? this.#createCopyList(row, group.rows) : "",
       fields,
       body,
     );
+    // A new highlighter must not interrupt a note.
+    if (row === this.row && focused instanceof HTMLElement && this.#tagEditor.element.contains(focused))
+      focused.focus();
     this.#matchButton.hidden = !this.#content.querySelector("mark");
     this.#pane.hidden = false;
     if (row !== this.row) this.#content.scrollTop = 0;

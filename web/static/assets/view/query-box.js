@@ -1,10 +1,8 @@
-import { listSuggestions } from "../model/completion.js";
-import { formatCount } from "../model/format.js";
 import { createElement, createMarkedText, getElement, selectOption } from "./dom.js";
 
 /** @typedef {import("../model/completion.js").Suggestion} Suggestion */
 
-/** The query input: a combobox that completes field names, and the error under it. */
+/** The query input: a combobox that completes the names of fields, people and sources, and the error under it. */
 export class QueryBox {
   #input = getElement("query", HTMLInputElement);
   #listbox = getElement("suggestions", HTMLElement);
@@ -14,11 +12,13 @@ export class QueryBox {
   #activeIndex = -1;
   /** @type {string | undefined} The text up to the end of the last paste, if the input has removed a line break there. */
   #textBeforeLineBreak;
-  #getFields;
+  /** True from an input until the suggestions are closed, also while there is none. */
+  #isSuggesting = false;
+  #listSuggestions;
 
-  /** @param {() => import("../model/catalog.js").Field[]} getFields */
-  constructor(getFields) {
-    this.#getFields = getFields;
+  /** @param {(text: string, caret: number, allowEmptyPrefix: boolean) => Suggestion[]} listSuggestions */
+  constructor(listSuggestions) {
+    this.#listSuggestions = listSuggestions;
     this.#input.addEventListener("beforeinput", (event) => this.#preserveLineBreaks(event));
     this.#input.addEventListener("input", () => this.#suggest(false));
     this.#input.addEventListener("keydown", (event) => this.#handleKey(event));
@@ -42,7 +42,13 @@ export class QueryBox {
   }
 
   closeSuggestions() {
+    this.#isSuggesting = false;
     this.#showSuggestions([]);
+  }
+
+  /** Shows the names that have been loaded since the last input. */
+  refreshSuggestions() {
+    if (this.#isSuggesting && this.#suggestions.length === 0) this.#suggest(false);
   }
 
   /**
@@ -83,7 +89,8 @@ export class QueryBox {
   /** @param {boolean} allowEmptyPrefix */
   #suggest(allowEmptyPrefix) {
     const caret = this.#input.selectionStart ?? this.text.length;
-    this.#showSuggestions(listSuggestions(this.text, caret, this.#getFields(), allowEmptyPrefix));
+    this.#isSuggesting = true;
+    this.#showSuggestions(this.#listSuggestions(this.text, caret, allowEmptyPrefix));
   }
 
   /** @param {Suggestion[]} suggestions */
@@ -100,12 +107,11 @@ export class QueryBox {
    * @param {number} index
    */
   #createOption(suggestion, index) {
-    const { type, sourceCount } = suggestion.field;
     return createElement(
       "li",
       { id: `suggestion-${index}`, role: "option", onclick: () => this.#accept(suggestion) },
       createElement("code", {}, suggestion.label),
-      createElement("span", { className: "muted" }, `${type} · ${formatCount(sourceCount, "source")}`),
+      createElement("span", { className: "muted" }, suggestion.description),
     );
   }
 
@@ -120,6 +126,7 @@ export class QueryBox {
     this.text = text;
     this.#input.setSelectionRange(caret, caret);
     this.closeSuggestions();
+    if (text[caret - 1] === ":") this.#suggest(false);
   }
 
   /** @param {KeyboardEvent} event */

@@ -1,5 +1,6 @@
 import { Highlighter } from "../model/highlight.js";
 import { computeRowKey } from "../model/row-digest.js";
+import { getReference } from "../model/row-marks.js";
 import { summarizeRow } from "../model/row-summary.js";
 import { DetailPane } from "./detail-pane.js";
 import { createElement, createMarkedText, createSourceLabel, getElement, selectOption } from "./dom.js";
@@ -27,6 +28,7 @@ export class ResultList {
   #highlighter = new Highlighter([], []);
   #selectedIndex = -1;
   #onOpen;
+  #tagStore;
 
   /**
    * @param {(rowKey: string | undefined) => void} onOpen Asks for a render with this row open, or with none.
@@ -34,6 +36,7 @@ export class ResultList {
    */
   constructor(onOpen, actionOptions) {
     this.#onOpen = onOpen;
+    this.#tagStore = actionOptions.tagStore;
     this.#detailPane = new DetailPane((row) => onOpen(computeRowKey(row)), actionOptions);
     getElement("close-detail", HTMLElement).addEventListener("click", () => this.closeDetail());
   }
@@ -55,6 +58,7 @@ export class ResultList {
       else if (hasNewHighlighter) this.#renderMarks(option, group);
     });
     while (this.#listbox.children.length > groups.length) this.#listbox.lastElementChild?.remove();
+    groups.forEach((group, index) => this.#renderTags(this.#listbox.children[index], group));
     // A screen that fills backward moves its rows to higher indexes.
     const selectedRow = previousGroups[this.#selectedIndex]?.rows[0];
     this.#selectedIndex = groups.findIndex((group) => group.rows.includes(selectedRow));
@@ -93,6 +97,28 @@ export class ResultList {
     this.#detailPane.showNextMatch();
   }
 
+  /** @param {number} tagIndex The index of the tag to set or remove, on the open row or else the selected one. */
+  toggleTag(tagIndex) {
+    const row = this.#detailPane.row ?? this.#groups[this.#selectedIndex]?.rows[0];
+    const [store, tag] = [this.#tagStore, this.#tagStore.listTags()[tagIndex]];
+    if (!row || !tag || !store.isOpen) return;
+    store.setTag(getReference(row), tag, !store.getEntry(getReference(row)).tags.includes(tag));
+  }
+
+  /**
+   * @param {Element} option
+   * @param {RowGroup} group
+   */
+  #renderTags(option, { rows }) {
+    const entries = rows.map((row) => this.#tagStore.getEntry(getReference(row)));
+    const text = [...new Set(entries.flatMap(({ tags, note }) => (note ? [...tags, "note"] : tags)))].join(", ");
+    const label = option.querySelector(".row-tags");
+    if ((label?.textContent ?? "") === text) return;
+    label?.remove();
+    const added = createElement("span", { className: "badge success row-tags", title: text }, text);
+    if (text) option.querySelector(".row-time")?.prepend(added);
+  }
+
   /** @param {Api.Row | undefined} row */
   #renderDetail(row) {
     const shownRow = this.#detailPane.row;
@@ -111,7 +137,7 @@ export class ResultList {
   #revealSelection() {
     selectOption(this.#listbox, this.#listbox, this.#selectedIndex);
     this.#listbox.children[this.#selectedIndex]?.scrollIntoView({ block: "nearest" });
-    if (document.activeElement?.closest("input, dialog, [popover]")) return;
+    if (document.activeElement?.closest("input, textarea, dialog, [popover]")) return;
     if (this.#detailPane.row) this.#detailPane.focus();
     else this.#listbox.focus({ preventScroll: true });
   }

@@ -7,6 +7,8 @@ import { createElement, saveFile } from "./dom.js";
  * @typedef {object} RowActionOptions
  * @property {(sourceName: string) => boolean} hasOriginals False if the server can only give the row itself, as JSON.
  * @property {(problem: Api.Problem) => void} onProblem
+ * @property {(thread: string) => void} onShowThread
+ * @property {import("../model/tag-store.js").TagStore} tagStore
  */
 
 /**
@@ -47,9 +49,9 @@ async function downloadOriginal(row, status, onProblem) {
  * @param {Api.Row} row
  * @param {RowActionOptions} options
  */
-export function createRowActions(row, { hasOriginals, onProblem }) {
+export function createRowActions(row, { hasOriginals, onProblem, onShowThread }) {
   const status = createElement("p", { className: "muted", role: "status" });
-  const url = findRecordUrl(row);
+  const [url, { thread }] = [findRecordUrl(row), row.fields];
   /**
    * @param {string} label
    * @param {() => unknown} onclick
@@ -62,6 +64,7 @@ export function createRowActions(row, { hasOriginals, onProblem }) {
     createButton(hasOriginals(row.source) ? "Download original" : "Download", () =>
       downloadOriginal(row, status, onProblem),
     ),
+    typeof thread === "string" && thread !== "" && createButton("Show conversation", () => onShowThread(thread)),
     url &&
       createElement(
         "a",

@@ -1,4 +1,5 @@
 import { listFields } from "../model/catalog.js";
+import { listNameSuggestions, listSuggestions } from "../model/completion.js";
 import { locateError, splitQuery, unwrapQuotedText } from "../model/query-text.js";
 import { buildFormValues, buildRequest } from "../model/search-request.js";
 import { DateRange } from "./date-range.js";
@@ -13,19 +14,22 @@ export class SearchForm {
 
   /** @type {Api.SourceInfo[]} */
   #sources = [];
-  #queryBox = new QueryBox(() => listFields(this.#listSelectedSources()));
+  #queryBox = new QueryBox((text, caret, allowEmptyPrefix) => this.#listSuggestions(text, caret, allowEmptyPrefix));
   #orderSelect = getElement("order", HTMLSelectElement);
   /** @type {string | undefined} The text of the query that the rows on screen belong to. */
   #searchedText;
   #sourcePicker;
   #dateRange;
+  #people;
 
   /**
    * @param {object} handlers
    * @param {() => void} handlers.onSubmit
    * @param {() => void} handlers.onFilterChange Called when the sources, the date range or the order change.
+   * @param {import("../model/people.js").People} people
    */
-  constructor({ onSubmit, onFilterChange }) {
+  constructor({ onSubmit, onFilterChange }, people) {
+    this.#people = people;
     this.#sourcePicker = new SourcePicker(onFilterChange);
     this.#dateRange = new DateRange(onFilterChange);
     this.#orderSelect.addEventListener("change", onFilterChange);
@@ -103,6 +107,26 @@ export class SearchForm {
     // The box holds pasted line breaks as tabs, so the server counts only one line.
     const cellNumber = [...query].slice(0, position).join("").split("\t").length;
     this.#queryBox.showError(message.replace(/" in line 1 /, `" in line or cell ${cellNumber} `), range);
+  }
+
+  refreshSuggestions() {
+    this.#queryBox.refreshSuggestions();
+  }
+
+  /**
+   * @param {string} text
+   * @param {number} caret
+   * @param {boolean} allowEmptyPrefix
+   */
+  #listSuggestions(text, caret, allowEmptyPrefix) {
+    const sources = this.#listSelectedSources();
+    const fields = listFields(sources);
+    for (const name of this.#people.isAvailable ? ["person", "source"] : ["source"]) {
+      if (!fields.some((field) => field.name === name))
+        fields.push({ name, type: "name", sourceCount: sources.length });
+    }
+    const names = listNameSuggestions(text, caret, this.#people, sources);
+    return [...names, ...listSuggestions(text, caret, fields, allowEmptyPrefix)];
   }
 
   #listSelectedSources() {

@@ -1,5 +1,5 @@
 /** While one of these has the focus, every key belongs to it. A select keeps only the keys that are not shortcuts. */
-const KEY_OWNERS = "input, dialog[open], :popover-open";
+const KEY_OWNERS = "input, textarea, dialog[open], :popover-open";
 
 /**
  * Binds single keys to actions.

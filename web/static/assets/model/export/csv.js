@@ -16,7 +16,7 @@ const INNER_FORMULA = /([;|\t\r\n][\p{Z}\p{C}"]*)('*[=+\-@＝＋－＠])|( "*)('
  * Always quotes, and puts an apostrophe before each possible formula. docs/cli.md says how to restore text.
  * @param {string} text
  */
-function formatTextCell(text) {
+export function formatTextCell(text) {
   const escaped = text.replace(INNER_FORMULA, "$1$3'$2$4");
   return `"${NEEDS_APOSTROPHE.test(escaped) ? "'" : ""}${escaped.replaceAll('"', '""')}"`;
 }

@@ -51,6 +51,17 @@ func (r *request) newBatch(messages []*message) *batch {
 	return b
 }
 
+// addMessage appends a message that was not known beforehand. The batch contains it unless it is already full.
+func (b *batch) addMessage(added *message) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	added.index = len(b.messages)
+	if b.length == len(b.messages) {
+		b.length++
+	}
+	b.messages = append(b.messages, added)
+}
+
 func (b *batch) dropExcess() {
 	for b.length > 1 && b.cost > maxBatchCost {
 		b.length--

@@ -5,6 +5,7 @@ package imap
 import (
 	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -97,5 +98,47 @@ func benchmarkScan(b *testing.B, connector source.Connector, text string, expect
 			request.Cursor = next
 		}
 		require.Equal(b, expectedRowCount, rowCount)
+	}
+}
+
+// BenchmarkManyMailboxes resumes at a page of 50 in newest over 500 mailboxes of 200 messages, 200 ms away.
+func BenchmarkManyMailboxes(b *testing.B) {
+	const mailboxCount, messageCount, spanSeconds = 500, 200, 1000 * secondsPerDay
+	server, random := testserver.StartDovecot(b), rand.New(rand.NewPCG(1, 1))
+	names := make([]string, mailboxCount)
+	for index := range names {
+		names[index] = fmt.Sprintf("u%x", random.Uint64())
+		messages := generateArchive(messageCount, 0)
+		for position, message := range messages {
+			date := time.Unix(1_600_000_000+random.Int64N(spanSeconds), 0).UTC().Format(time.RFC1123Z)
+			messages[position] = "Date: " + date + "\r\n" + strings.Replace(message, "Date:", "X-Date:", 1)
+		}
+		server.WriteMaildir(names[index], "INBOX", messages[:messageCount/2])
+		server.WriteMaildir(names[index], "Sent", messages[messageCount/2:])
+	}
+	proxy := testserver.StartProxy(b, server.Address(), link.Settings{RoundTrip: 200 * time.Millisecond})
+	entry := server.SelectUser(testserver.MailMasterUsername).FormatEntry("*") + "mailboxes: [" + strings.Join(names, ",") + "]"
+	entry = strings.Replace(entry, server.Address(), proxy.Addr().String(), 1)
+	for _, text := range []string{"*", "from:user07@example.com"} {
+		b.Run(text, func(b *testing.B) {
+			connector := conformance.NewSubject(b, Open, entry).OpenConnector(b)
+			request := conformance.NewRequest(b, connector, text)
+			request.Order, request.Limit = source.OrderNewest, 51
+			request.MaxHintBytes = connector.Capabilities().MaxHintBytes
+			fetchNextPage := func() float64 {
+				start := time.Now()
+				rows, _, err := conformance.FetchRows(b.Context(), connector, request)
+				require.NoError(b, err)
+				require.Len(b, rows, request.Limit)
+				request.Cursor = source.NewCursor(rows[request.Limit-2].Cursor)
+				return time.Since(start).Seconds()
+			}
+			firstSeconds, maxSeconds := fetchNextPage(), 0.0
+			for b.Loop() {
+				maxSeconds = max(maxSeconds, fetchNextPage())
+			}
+			b.ReportMetric(firstSeconds, "first-page-s")
+			b.ReportMetric(maxSeconds, "max-s")
+		})
 	}
 }

@@ -95,6 +95,8 @@ type criteriaBuilder struct {
 	searchesDateText bool
 	// isSearchable says which predicates on the header get a key.
 	isSearchable func(*query.Predicate) bool
+	// isGuess is true for a key that may omit matches. It has only the spellings in ASCII.
+	isGuess bool
 }
 
 // buildKey returns one search key for a superset of the matches of filter, which has no NOT.
@@ -134,6 +136,9 @@ func (b criteriaBuilder) buildKey(filter query.Filter) string {
 
 // buildTimeKey accepts every message whose time is in times.
 func (b criteriaBuilder) buildTimeKey(times timeRange) string {
+	if b.isGuess {
+		return b.buildLikelyTimeKey(times)
+	}
 	if b.usesArrival {
 		return b.buildDateKey(times)
 	}
@@ -141,6 +146,15 @@ func (b criteriaBuilder) buildTimeKey(times timeRange) string {
 		return buildDateTextKey(times)
 	}
 	return buildOr(b.buildDateKey(times), undatedKey)
+}
+
+// buildLikelyTimeKey has no margin for zones, and takes the arrival of a message whose date the server cannot read.
+func (b criteriaBuilder) buildLikelyTimeKey(times timeRange) string {
+	byArrival := criteriaBuilder{usesArrival: true}.buildDaysKey(times)
+	if b.usesArrival {
+		return byArrival
+	}
+	return buildOr(b.buildDaysKey(times), buildAnd(byArrival, undatedKey))
 }
 
 // isCoveredByText reports whether a sibling in an OR searches the whole message for the term of operand.
@@ -198,6 +212,12 @@ func (t timeRange) narrow(predicate *query.Predicate) timeRange {
 
 // buildDateKey accepts every message whose time is in times, if the server can read its date.
 func (b criteriaBuilder) buildDateKey(times timeRange) string {
+	margin := int64(zoneMargin.Seconds())
+	return b.buildDaysKey(timeRange{times.earliest - margin, times.latest + margin})
+}
+
+// buildDaysKey accepts the messages whose local date is a day of times in UTC.
+func (b criteriaBuilder) buildDaysKey(times timeRange) string {
 	formatKey := func(name string, unixTime int64) string {
 		if !b.usesArrival {
 			name = "SENT" + name
@@ -205,10 +225,10 @@ func (b criteriaBuilder) buildDateKey(times timeRange) string {
 		return name + time.Unix(unixTime, 0).UTC().Format(" 2-Jan-2006")
 	}
 	var keys []string
-	if since := times.earliest - int64(zoneMargin.Seconds()); since >= firstSearchTime {
+	if since := times.earliest; since >= firstSearchTime {
 		keys = append(keys, formatKey("SINCE", min(since, lastSearchTime)))
 	}
-	if before := times.latest + int64((day + zoneMargin).Seconds()); before <= lastSearchTime {
+	if before := times.latest + secondsPerDay; before <= lastSearchTime {
 		keys = append(keys, formatKey("BEFORE", max(before, firstSearchTime)))
 	}
 	return buildAnd(keys...)
@@ -239,12 +259,25 @@ func listWordSpellings(predicate *query.Predicate, allowsSubstring bool) [][]str
 	return words
 }
 
+func selectASCIISpellings(words [][]string) (selected [][]string) {
+	for _, spellings := range words {
+		spellings = slices.DeleteFunc(slices.Clone(spellings), func(text string) bool { return !isASCII(text) })
+		if len(spellings) > 0 {
+			selected = append(selected, spellings)
+		}
+	}
+	return selected
+}
+
 func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
 
 // buildWordKey uses TEXT, which unlike BODY includes the headers of the parts and so the names of attachments. It uses
 // HEADER, which unlike FROM and TO sees an address that the server cannot parse.
 func (b criteriaBuilder) buildWordKey(predicate *query.Predicate) string {
 	words := listWordSpellings(predicate, b.allowsSubstring)
+	if b.isGuess {
+		words = selectASCIISpellings(words)
+	}
 	if !isHeaderPredicate(predicate) {
 		return buildWordsKey("TEXT ", words)
 	}

@@ -111,22 +111,12 @@ func (d *download) waitForParsers(pipelineErr error) error {
 }
 
 // newStartStep returns the first FETCH of group.
-//
-// A search that reads the body fetches its start, and the whole header, which holds text if no empty line ends it.
-// Any other fetches only the first part, and so no attachment.
-// With SEARCHRES it adds the second part where that is an alternative, which would otherwise cost a round trip. The
-// server could also select by size, but Dovecot then rewrites the file list of a Maildir for every page.
 func (d *download) newStartStep(target *folder, group messageGroup, isIsolated bool) step {
-	body := section{name: firstPartSection, maxBytes: smallMessageBytes}
-	commonItems := "BODYSTRUCTURE " + d.formatFieldItems(rowFieldNames) + " "
-	if d.readsBody {
-		body.name = textSection
-		commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "
-	}
 	var (
 		uids            []uint32
 		locatedCommands []*wire.Command
 	)
+	commonItems, body := d.planStart()
 	for _, uid := range group.listUIDs() {
 		if names := group[uid].sectionNames; len(names) > 0 {
 			locatedCommands = append(locatedCommands, d.listFetchCommands([]uint32{uid}, commonItems+d.formatLocatedItems(body, names), true)...)
@@ -134,19 +124,56 @@ func (d *download) newStartStep(target *folder, group messageGroup, isIsolated b
 			uids = append(uids, uid)
 		}
 	}
-	commands := d.listFetchCommands(uids, commonItems+formatSectionItems([]section{body}), isIsolated)
+	commands := d.listFetchCommands(uids, d.formatStartItems(), isIsolated)
 	addsAlternatives := !d.readsBody && len(commands) == 1 && d.canSave()
 	if addsAlternatives {
-		commands = append(commands, wire.NewCommand("UID SEARCH RETURN (SAVE) UID "+wire.NewSet(uids).String()+` HEADER Content-Type "alternative"`),
-			newFetchCommand("$", formatSectionItem(secondPartSection, smallMessageBytes+1)))
+		commands = append(commands, listAlternativeCommands("UID "+wire.NewSet(uids).String())...)
 	}
+	consume := func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) }
+	return d.newBodyStep(target, append(commands, locatedCommands...), addsAlternatives, consume)
+}
+
+// planStart returns what the first FETCH of a message asks for.
+//
+// A search that reads the body fetches its start, and the whole header, which holds text if no empty line ends it.
+// Any other fetches only the first part, and so no attachment.
+func (d *download) planStart() (commonItems string, body section) {
+	commonItems = "BODYSTRUCTURE " + d.formatFieldItems(rowFieldNames) + " "
+	if d.readsBody {
+		commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "
+		return commonItems, section{name: textSection, maxBytes: smallMessageBytes}
+	}
+	return commonItems, section{name: firstPartSection, maxBytes: smallMessageBytes}
+}
+
+func (d *download) formatStartItems() string {
+	commonItems, body := d.planStart()
+	return commonItems + formatSectionItems([]section{body})
+}
+
+// listAlternativeCommands fetches the second part of the messages that satisfy key where that is an alternative, which
+// would otherwise cost a round trip. It requires canSave. The server could also select by size, but Dovecot then
+// rewrites the file list of a Maildir for every page.
+func listAlternativeCommands(key string) []*wire.Command {
+	return []*wire.Command{
+		newSaveCommand(key + ` HEADER Content-Type "alternative"`),
+		newFetchCommand("$", formatSectionItem(secondPartSection, smallMessageBytes+1)),
+	}
+}
+
+// newBodyStep returns the step of commands that fetch formatStartItems, and with addsAlternatives the alternatives.
+func (d *download) newBodyStep(
+	target *folder, commands []*wire.Command, addsAlternatives bool, consume func(*fetchedItems) error,
+) step {
+	_, body := d.planStart()
 	isComplete := func(items *fetchedItems) bool {
 		needsAlternative := addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
 		return items.hasHeader() && items.structure.IsList && items.sections[body.name] != nil && !needsAlternative &&
 			(!d.readsBody || items.sections[rawHeaderSection] != nil)
 	}
-	consume := func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) }
-	return newFetchStep(target, append(commands, locatedCommands...), isComplete, consume)
+	fetching := newFetchStep(target, commands, isComplete, consume)
+	fetching.fetchesBodies = true
+	return fetching
 }
 
 // formatLocatedItems returns the items for body and for all that a row can need of the sections called names.
@@ -206,6 +233,7 @@ func (d *download) parseStart(fetched *message, items *fetchedItems) error {
 	if parsed == nil {
 		return nil
 	}
+	fetched.parsedTime = parsed.time
 	if parsed.attachmentBytes > d.availableAttachmentBytes {
 		return d.fileMemory.NewShortageError()
 	}

@@ -81,9 +81,11 @@ func parseExamineResponses(examine *wire.Command) folderState {
 	return state
 }
 
+const statusItems = "(UIDVALIDITY UIDNEXT MESSAGES)"
+
 // newStatusCommand serves where LIST-STATUS would, which omits a folder on an error.
 func newStatusCommand(encodedName string) *wire.Command {
-	return wire.NewCommand("STATUS "+wire.Quote(encodedName)+" (UIDVALIDITY UIDNEXT MESSAGES)", "STATUS")
+	return wire.NewCommand("STATUS "+wire.Quote(encodedName)+" "+statusItems, "STATUS")
 }
 
 // usesObjectIDs reports whether folders are told apart by their MAILBOXID. Only EXAMINE then serves to read their state,
@@ -129,6 +131,9 @@ func newListCommand(pattern string) *wire.Command {
 func parseListResponses(list *wire.Command) (entries []listEntry) {
 	isListed := map[string]bool{}
 	for _, response := range list.Responses {
+		if response.Name != "LIST" {
+			continue
+		}
 		name := normalizeFolderName(response.Data.GetElement(2).String())
 		entry := listEntry{
 			folder:    folder{encodedName: name, name: utf7.DecodeMailboxName(name)},
@@ -147,6 +152,10 @@ func parseListResponses(list *wire.Command) (entries []listEntry) {
 func (e listEntry) isWithin(name string) bool {
 	name = normalizeFolderName(name)
 	return e.name == name || strings.HasPrefix(e.name, name+e.delimiter)
+}
+
+func (c *connector) coversAllFolders() bool {
+	return c.endpoint.folderName == "" && len(c.options.ExcludeFolders) == 0
 }
 
 // coversFolder reports whether the source reads entry.

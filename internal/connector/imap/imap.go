@@ -62,6 +62,8 @@ type connector struct {
 	environment    source.Environment
 	// needsUIDOnly is true once a connection has seen that the server limitsView.
 	needsUIDOnly atomic.Bool
+	// listsWithLogin is true once a connection has seen that the server allowsListingWithLogin.
+	listsWithLogin atomic.Bool
 }
 
 // Open returns the connector of a source of type imap.
@@ -121,6 +123,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 			TextFieldNames: []string{email.FieldText, email.FieldLinks, email.FieldAttachmentText, query.UnsearchablePartsField},
 		},
 	}
+	c.capabilities.MaxHintBytes = c.computeMaxHintBytes()
 	if c.layout.hasFolders {
 		c.capabilities.CursorFormat += fmt.Sprintf(" subfolders %t mailboxes %t", c.endpoint.includesSubfolders, c.layout.hasMailboxes)
 	}

@@ -113,7 +113,8 @@ func getUID(response *wire.Response) uint32 {
 // isComplete, which may be nil, accepts its items, and otherwise at the end. So a long reply is never held as a whole.
 // A message that the server refuses is left out like one that is gone.
 //
-// A pipeline may have only one such step for each folder, since a response does not say which command it answers.
+// A response does not say which command it answers, so a pipeline may have only one such step for each folder, or one
+// that fetchesBodies and one that does not.
 func newFetchStep(
 	target *folder, commands []*wire.Command, isComplete func(*fetchedItems) bool, consume func(*fetchedItems) error,
 ) step {
@@ -142,7 +143,7 @@ func newFetchStep(
 	for _, command := range commands {
 		command.Receive = receive
 	}
-	return step{folder: target, commands: commands, allowsRefusal: true, finish: func() error {
+	return step{folder: target, commands: commands, receive: receive, allowsRefusal: true, finish: func() error {
 		for _, command := range commands {
 			if command.Status.Name == "BAD" {
 				return checkStatus(command)

@@ -55,6 +55,19 @@ func (s *session) newListing() listing {
 	return l
 }
 
+// addStatusOption asks for the state of every folder with its name (RFC 5819), which saves a new connection a round
+// trip. readStates asks again for a folder that the server omits.
+func (l listing) addStatusOption() {
+	l.list.Text += " RETURN (STATUS " + statusItems + ")"
+	l.list.Accepts = append(l.list.Accepts, "STATUS")
+}
+
+func (l listing) parseStates() map[string]folderState {
+	stateByName := l.states.parseStates()
+	parseStatusResponses(l.list, stateByName)
+	return stateByName
+}
+
 func listEntryFolders(entries []listEntry) []folder {
 	folders := make([]folder, len(entries))
 	for index, entry := range entries {
@@ -77,7 +90,7 @@ func (s *session) finishListing(l listing) error {
 	s.folderNamesHash = hash
 	entries = slices.DeleteFunc(entries, func(entry listEntry) bool { return !s.owner.coversFolder(entry) })
 	s.markLabels(entries)
-	folders, err := s.readStates(listEntryFolders(entries), l.states.parseStates())
+	folders, err := s.readStates(listEntryFolders(entries), l.parseStates())
 	if err != nil {
 		return err
 	}

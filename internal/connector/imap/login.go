@@ -1,12 +1,14 @@
 package imap
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -15,8 +17,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
-// connect replaces the connection with one that is logged in. identifyServer must follow.
-func (s *session) connect(ctx context.Context) error {
+// connect replaces the connection with one that is logged in. It sends followingCommands with the login, and
+// identifyServer must follow unless they include those of an identification.
+func (s *session) connect(ctx context.Context, followingCommands ...*wire.Command) error {
 	s.replaceSocket(nil)
 	s.connection = connection{}
 	socket, err := s.owner.endpoint.dialer.DialContext(ctx, "tcp", s.owner.endpoint.address)
@@ -27,7 +30,7 @@ func (s *session) connect(ctx context.Context) error {
 	if err := s.secureConnection(ctx, disableDelayedAcknowledgements(socket)); err != nil {
 		return err
 	}
-	return s.logIn(ctx)
+	return s.logIn(ctx, followingCommands)
 }
 
 // secureConnection reads the greeting, and starts TLS before or after it.
@@ -64,7 +67,7 @@ func (s *session) secureConnection(ctx context.Context, socket net.Conn) error {
 	return startTLS()
 }
 
-func (s *session) logIn(ctx context.Context) error {
+func (s *session) logIn(ctx context.Context, followingCommands []*wire.Command) error {
 	options := &s.owner.options
 	text, hint := "LOGIN "+wire.Quote(options.Username)+" "+wire.Quote(options.Password), "username and password"
 	loginName, discardToken := s.getLoginName(), func() {}
@@ -82,15 +85,17 @@ func (s *session) logIn(ctx context.Context) error {
 		hint = "username and password, that username is a master user, and that the mailbox exists"
 	}
 	command := wire.NewCommand(text)
-	if err := s.execute(command); err != nil {
-		return err
+	executeErr := s.execute(append([]*wire.Command{command}, followingCommands...)...)
+	// A server may close the connection at the commands that follow a refused login.
+	if executeErr != nil && (len(followingCommands) == 0 || command.Status == nil) {
+		return executeErr
 	}
 	err := checkStatus(command)
 	if failure, ok := errors.AsType[*source.Error](err); ok && failure.Code != api.SourceRateLimited {
 		discardToken()
 		return s.newLoginRefusal("refused %s", hint)
 	}
-	return err
+	return cmp.Or(err, executeErr)
 }
 
 // newLoginRefusal returns a failure that says what the server did, with the login in place of the %s in action.
@@ -111,6 +116,21 @@ func (s *session) formatAuthenticate(mechanism, response string) string {
 	return "AUTHENTICATE " + mechanism + separator + base64.StdEncoding.EncodeToString([]byte(response))
 }
 
+// identification asks for the capabilities and the name of the server.
+type identification struct{ id *wire.Command }
+
+func newIdentification() identification { return identification{wire.NewCommand("ID NIL", "ID")} }
+
+func (i identification) listCommands() []*wire.Command {
+	return []*wire.Command{wire.NewCommand("CAPABILITY"), i.id}
+}
+
+func (i identification) isDovecot() bool {
+	return slices.ContainsFunc(i.id.Responses, func(response *wire.Response) bool {
+		return response.Data.GetElement(0).FindElement("name").String() == "Dovecot"
+	})
+}
+
 // identifyServer asks what the server is, in one round trip that also runs otherCommands. A refusal leaves the defaults.
 func (s *session) identifyServer(otherCommands ...*wire.Command) error {
 	if len(otherCommands) > 0 && (s.limitsView() || s.owner.needsUIDOnly.Load()) {
@@ -119,11 +139,9 @@ func (s *session) identifyServer(otherCommands ...*wire.Command) error {
 		}
 		return s.execute(otherCommands...)
 	}
-	identify := wire.NewCommand("ID NIL", "ID")
-	err := s.execute(append([]*wire.Command{wire.NewCommand("CAPABILITY"), identify}, otherCommands...)...)
-	for _, response := range identify.Responses {
-		s.isDovecot = response.Data.GetElement(0).FindElement("name").String() == "Dovecot"
-	}
+	identifying := newIdentification()
+	err := s.execute(append(identifying.listCommands(), otherCommands...)...)
+	s.isDovecot = identifying.isDovecot()
 	if err != nil || !s.limitsView() {
 		return err
 	}
@@ -132,6 +150,33 @@ func (s *session) identifyServer(otherCommands ...*wire.Command) error {
 		return errNeedsUIDOnly
 	}
 	return s.enableUIDOnly()
+}
+
+// listsStates reports whether the first listing of a connection may use addStatusOption.
+func (s *session) listsStates() bool {
+	return s.extensions["LIST-STATUS"] && !s.usesObjectIDs() && s.owner.coversAllFolders()
+}
+
+// allowsListingWithLogin reports whether the next connection to this server may use connectAndList. Dovecot passes the
+// commands after a login on to the session. A refusal of XOAUTH2 would take the first of them for its empty line.
+func (s *session) allowsListingWithLogin() bool {
+	return s.client != nil && s.isDovecot && s.listsStates() && !s.limitsView() && s.owner.getAccessToken == nil
+}
+
+// connectAndList is connect and prepareConnection for one of many mailboxes, with one round trip less. If the server is
+// no longer of the expected kind, it drops the connection, which the first operation then replaces.
+func (s *session) connectAndList(ctx context.Context) error {
+	identifying, listing := newIdentification(), s.newListing()
+	listing.addStatusOption()
+	if err := s.connect(ctx, append(identifying.listCommands(), listing.commands...)...); err != nil {
+		return err
+	}
+	s.isDovecot = identifying.isDovecot()
+	if !s.allowsListingWithLogin() || s.finishListing(listing) != nil {
+		s.owner.listsWithLogin.Store(false)
+		s.client = nil
+	}
+	return nil
 }
 
 // prepareConnection is identifyServer that also sets knownFolders.
@@ -145,6 +190,9 @@ func (s *session) prepareConnection() error {
 		return s.identifyServer()
 	case layout.hasFolders:
 		listing := s.newListing()
+		if s.listsStates() {
+			listing.addStatusOption()
+		}
 		if err := s.identifyServer(listing.commands...); err != nil {
 			return err
 		}

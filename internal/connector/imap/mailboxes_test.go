@@ -128,3 +128,14 @@ func TestXOAUTH2(t *testing.T) {
 	}
 	conformance.RequireFailure(t, openWith("username: ann, "+client+"[other]}"), source.PageRequest{}, api.SourceUnreachable, "check oauth2")
 }
+
+// The second login is sent together with the listing, whose commands the server answers after it has refused that login.
+func TestLoginThatIsSentWithTheListingCanBeRefused(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartDovecot(t)
+	server.WriteMaildir("ann", "INBOX", generateMessages("a", 2))
+	opened := openConnector(t, server.SelectUser(testserver.MailMasterUsername).FormatEntry("*")+"mailboxes: [ann, 'in valid']")
+	require.Len(t, conformance.SearchIDs(t, opened, "custodian:ann"), 2)
+	require.True(t, opened.(*connector).listsWithLogin.Load())
+	assert.ElementsMatch(t, []string{"in valid.0.0"}, conformance.SearchIDs(t, opened, "-custodian:ann"))
+}

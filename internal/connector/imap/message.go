@@ -45,6 +45,8 @@ type message struct {
 	state       messageState
 	folderName  string
 	uidValidity uint32
+	// parsedTime is the time in the first FETCH.
+	parsedTime time.Time
 	// draft is set in stateNeedsSections.
 	draft *draft
 	// index, cost and row belong to the batch.

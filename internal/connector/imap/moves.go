@@ -158,7 +158,7 @@ func (k *keySearch) appendMovedKeys(keys []timeKey, listed []folder, horizon int
 				segments = append(segments, current)
 			}
 		}
-		if err := o.runSteps(k.listPeriodSteps(segments)...); err != nil {
+		if err := o.runSteps(o.listSearchSteps(segments)...); err != nil {
 			return err
 		}
 		if err := o.refineSegments(segments); err != nil {

@@ -17,6 +17,8 @@ import (
 type page struct {
 	messages []*message
 	next     source.Cursor
+	// appendHints, if set, completes the cursors once the rows are known.
+	appendHints func(*page) error
 }
 
 // truncate keeps at most messageCount messages. It requires that messageCount is positive.
@@ -34,6 +36,9 @@ func (c *connector) FetchPage(ctx context.Context, pageRequest source.PageReques
 		return source.Cursor{}, r.fetchLocatedRows(ctx, yield)
 	}
 	fetched, err := r.fetchNextRows(ctx)
+	if err == nil && fetched.appendHints != nil {
+		err = fetched.appendHints(&fetched)
+	}
 	if err != nil {
 		return source.Cursor{}, err
 	}

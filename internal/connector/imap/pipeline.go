@@ -21,6 +21,9 @@ type step struct {
 	allowsRefusal bool
 	// finish, if set, reads the responses.
 	finish func() error
+	// receive is set by newFetchStep. fetchesBodies is true if that step asks for more than header fields.
+	receive       func(*wire.Response) error
+	fetchesBodies bool
 }
 
 func (s step) isRefused() bool {
@@ -43,6 +46,7 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 		return int64(candidate.folder.key)
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(getRank(a), getRank(b)) })
+	routeFetchResponses(steps)
 	openings := make([]*wire.Command, len(steps))
 	openName := s.selected.encodedName
 	var list *wire.Command

@@ -4,14 +4,10 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
 	"github.com/fedsearch/fedsearch/internal/content/email"
-	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/query/match"
-	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 const (
@@ -116,7 +112,9 @@ func (o *operation) refineSegments(segments []*segment) error {
 			steps = append(steps, o.listBodySearchSteps(current)...)
 		}
 		if len(current.matches) > 0 && current.needsHeaders {
-			steps = append(steps, o.listHeaderFilterSteps(current)...)
+			filter := o.newHeaderFilter(current)
+			commands := o.listFetchCommands(current.matches, o.formatFieldItems(filter.fieldNames), false)
+			steps = append(steps, filter.listSteps(commands, nil)...)
 		}
 	}
 	// The filter only saves downloads, so a header that the server refuses is left to the FETCH of its message.
@@ -137,61 +135,4 @@ func (o *operation) listBodySearchSteps(current *segment) []step {
 		}
 		return nil
 	}}}
-}
-
-// listHeaderFilterSteps returns the steps that remove the matches whose header fails the filter.
-func (o *operation) listHeaderFilterSteps(current *segment) []step {
-	fieldNames := o.addPlaceholderField("Date", email.JournalFieldName)
-	matcher := match.Compile(current.filter.MapPredicates(func(leaf query.Filter) query.Filter {
-		predicate := *leaf.Predicate
-		if isHeaderPredicate(&predicate) {
-			fieldNames = append(fieldNames, headersByField[predicate.Field]...)
-		} else if !isTimePredicate(&predicate) {
-			return query.NewConstant(true)
-		}
-		if predicate.Operator == query.OpMatch || predicate.Operator == query.OpMatchPrefix {
-			predicate.Type = query.Text
-		}
-		return query.Filter{Kind: query.KindPredicate, Predicate: &predicate}
-	}))
-	slices.Sort(fieldNames)
-	commands := o.listFetchCommands(current.matches, o.formatFieldItems(slices.Compact(fieldNames)), false)
-	keepsJournalReports := slices.ContainsFunc(listPredicates(current.filter), readsJournalReports)
-	var row record.Record
-	isExcluded := map[uint32]bool{}
-	fetching := newFetchStep(current.folder, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
-		defer o.releaseItems(items)
-		// The charset of an 8-bit header follows from the body.
-		if raw := items.joinFields(); !items.hasHeader() || email.NeedsBodyCharset(string(raw)) || len(raw) >= maxHeaderBytes {
-			return nil
-		}
-		root := items.parseHeader()
-		if isPlaceholderHeader(root.Header) && isMailFolder(current.folder.name) || keepsJournalReports && root.IsJournalReport() {
-			return nil
-		}
-		otherParties := root.ListOtherParties("")
-		document := rowfit.Document{ID: "header", Time: time.Unix(o.getUnixTime(root.Header, items.arrival), 0)}
-		document.Members = append(root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties)...)
-		if hasUnknownAddress(document.Members) {
-			return nil
-		}
-		err := document.Encode(&row)
-		isExcluded[items.uid] = err == nil && !matcher.Match(&row)
-		return err
-	})
-	return []step{fetching, {folder: current.folder, finish: func() error {
-		current.matches = slices.DeleteFunc(current.matches, func(uid uint32) bool {
-			_, isRetained := slices.BinarySearch(current.retainedUIDs, uid)
-			return isExcluded[uid] && !isRetained
-		})
-		return nil
-	}}}
-}
-
-// hasUnknownAddress reports whether a party in members may be anybody. The pushed filter can hold only the words of an
-// address, which would exclude such a message.
-func hasUnknownAddress(members []rowfit.Member) bool {
-	return slices.ContainsFunc(members, func(member rowfit.Member) bool {
-		return member.LacksAddress || !member.IsText && slices.ContainsFunc(member.Values, match.IsUnreadableAddress)
-	})
 }

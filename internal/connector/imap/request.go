@@ -91,6 +91,8 @@ type operation struct {
 	mailbox mailbox
 	// isRepeated is true unless this is the first attempt, and wasRefused if an earlier one met errFetchRefused.
 	isRepeated, wasRefused bool
+	// hasExcessGuess is true if an earlier attempt met errExcessGuess.
+	hasExcessGuess bool
 	// hasUnreadableMessage is true if an earlier attempt suggests that Dovecot cannot read the file of a message. It then
 	// fails every SEARCH that reads a header, so the source filters the headers itself.
 	hasUnreadableMessage bool

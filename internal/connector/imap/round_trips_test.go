@@ -17,7 +17,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -79,69 +78,67 @@ func loadMailboxes(server *testserver.Dovecot) string {
 	return server.SelectUser(testserver.MailMasterUsername).FormatEntry("*") + "mailboxes: [ann, bob, cy]\n"
 }
 
-func openWarmMailboxes(t *testing.T) *connector {
-	server := testserver.StartDovecot(t)
-	// Requests that are sent together must overlap to count as one round trip.
+// openWarmConnector returns a connector whose warmCount connections reach server over a link with a delay. Requests
+// that are sent together must overlap to count as one round trip.
+func openWarmConnector(t *testing.T, server *testserver.Dovecot, entry string, warmCount int) *connector {
 	proxy := testserver.StartProxy(t, server.Address(), link.Settings{RoundTrip: 150 * time.Millisecond})
-	opened := openConnector(t, strings.Replace(loadMailboxes(server), server.Address(), proxy.Addr().String(), 1)).(*connector)
+	opened := openConnector(t, strings.Replace(entry, server.Address(), proxy.Addr().String(), 1)).(*connector)
 	go opened.KeepWarm(t.Context())
 	require.Eventually(t, func() bool {
 		idleCount := 0
-		for _, listed := range opened.mailboxes.listed {
-			opened.pools.GetPool(listed.name).VisitIdle(func(*session) { idleCount++ })
+		for _, login := range opened.listLogins(t.Context()) {
+			opened.pools.GetPool(login).VisitIdle(func(*session) { idleCount++ })
 		}
-		return idleCount == len(opened.mailboxes.listed)*mailboxesPoolSize.Warm
+		return idleCount == warmCount
 	}, time.Minute, 10*time.Millisecond)
 	return opened
 }
 
-func TestPageOfASearchByAddressTakesTwoRoundTrips(t *testing.T) {
-	knownbug.Run(t, `is not less than or equal to "2"`, func(t *testing.T) {
-		opened := openWarmMailboxes(t)
-		request := conformance.NewRequest(t, opened, "from:user07@example.com")
-		request.Order, request.Limit = source.OrderSource, 50
-		_, _, roundTripCount := fetchProfiledRows(t, opened, request)
-		assert.LessOrEqual(t, roundTripCount, 2)
-	})
+// checkRoundTrips reads the first pages of a search that has rowCount rows, and their locators.
+func checkRoundTrips(t *testing.T, opened *connector, request source.PageRequest, rowCount int) {
+	const maxPageCount = 8
+	for pageIndex := 0; pageIndex == 0 || request.Cursor.Valid && pageIndex < maxPageCount; pageIndex++ {
+		rows, next, roundTripCount := fetchProfiledRows(t, opened, request)
+		maxRoundTripCount := 1
+		if pageIndex == 0 {
+			maxRoundTripCount++
+		} else if request.Order != source.OrderSource && !next.Valid {
+			maxRoundTripCount += 2 // This page finds too few matches in its period, and searches the remainder.
+		}
+		assert.LessOrEqual(t, roundTripCount, maxRoundTripCount, "page %d", pageIndex)
+		require.Len(t, rows, min(request.Limit, rowCount), "page %d", pageIndex)
+		rowCount -= len(rows)
+		located, _, roundTripCount := fetchProfiledRows(t, opened, withLocators(request, rows))
+		assert.ElementsMatch(t, conformance.ListIDs(rows), conformance.ListIDs(located))
+		assert.Equal(t, 1, roundTripCount, "locators of page %d", pageIndex)
+		request.Cursor = next
+	}
+	assert.True(t, rowCount == 0 || request.Cursor.Valid, "the walk ends early")
 }
 
-func TestRoundTripsOfWarmMailboxes(t *testing.T) {
+func TestNextPageTakesOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	opened := openWarmMailboxes(t)
-	for _, order := range []source.Order{source.OrderSource, source.OrderNewest} {
-		request := conformance.NewRequest(t, opened, "from:user07@example.com")
-		request.Order = order
-		request.Limit = 50
-		rowCount := 0
-		for pageIndex := 0; pageIndex == 0 || request.Cursor.Valid; pageIndex++ {
-			rows, next, roundTripCount := fetchProfiledRows(t, opened, request)
-			maxRoundTripCount := 3 // The search, the header fields and the rows.
-			if order == source.OrderNewest && pageIndex == 0 {
-				maxRoundTripCount++ // This page searches the whole remainder.
-			} else if order == source.OrderNewest && !next.Valid {
-				maxRoundTripCount += 2 // This page searches again, and fetches the header fields of the remainder.
-			}
-			assert.LessOrEqual(t, roundTripCount, maxRoundTripCount, "page %d in order %s", pageIndex, order)
-			located, _, roundTripCount := fetchProfiledRows(t, opened, withLocators(request, rows))
-			assert.ElementsMatch(t, conformance.ListIDs(rows), conformance.ListIDs(located))
-			assert.Equal(t, 1, roundTripCount, "locators of page %d in order %s", pageIndex, order)
-			assert.Len(t, rows, min(request.Limit, 360-rowCount))
-			rowCount += len(rows)
-			request.Cursor = next
-		}
-		assert.Equal(t, 360, rowCount)
-
-		// A query without an address downloads no header fields.
-		request = source.PageRequest{Order: order, Limit: 50}
-		for pageIndex := range 4 {
-			rows, next, roundTripCount := fetchProfiledRows(t, opened, request)
-			maxRoundTripCount := map[source.Order]int{source.OrderSource: 1, source.OrderNewest: 2}[order]
-			if order == source.OrderNewest && pageIndex == 0 {
-				maxRoundTripCount = 4
-			}
-			assert.LessOrEqual(t, roundTripCount, maxRoundTripCount, "unfiltered page %d in order %s", pageIndex, order)
-			assert.Len(t, rows, request.Limit)
-			request.Cursor = next
+	server := testserver.StartDovecot(t, "mail_max_userip_connections = 100", "default_process_limit = 500")
+	mailboxes, account := loadMailboxes(server), server.SelectUser("ann")
+	const period = "time>=2020-09-15 time<2020-09-17"
+	for _, test := range []struct {
+		entry, text         string
+		warmCount, rowCount int
+	}{
+		{mailboxes, "from:user07@example.com", 9, 360},
+		{mailboxes, "participants:user07@example.com time>=2020-09-15", 9, 312},
+		{account.FormatEntry("INBOX"), "*", 2, 1700},
+		{account.FormatEntry("*"), period, 3, 400},
+		{account.FormatEntry("INBOX") + "time_source: arrival", "from:user07@example.com", 2, 85},
+	} {
+		for _, order := range allOrders {
+			t.Run(string(order)+" "+test.text, func(t *testing.T) {
+				t.Parallel()
+				opened := openWarmConnector(t, server, test.entry, test.warmCount)
+				request := conformance.NewRequest(t, opened, test.text)
+				request.Order, request.Limit, request.UsesContract = order, 50, true
+				checkRoundTrips(t, opened, request, test.rowCount)
+			})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package imap
 import (
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -35,6 +36,14 @@ type segment struct {
 	dateKey string
 	// isSaved asks the server to keep the matches as "$", which requires canSave.
 	isSaved bool
+	// recordKey, if set, receives the header fields of the saved matches, with those of keyFieldNames.
+	recordKey     func(*fetchedItems) error
+	keyFieldNames []string
+	// prefetch, if set, downloads the first maxGuessCount saved matches that satisfy guessKey and that the server's own
+	// search finds.
+	prefetch      *prefetch
+	guessKey      string
+	maxGuessCount int
 
 	// matches is the result: an ascending superset of the messages that satisfy filter.
 	matches []uint32
@@ -87,7 +96,8 @@ func reuseGuesses(planned, guesses []*segment) (remaining []*segment) {
 		uids := current.uids[0]
 		index := slices.IndexFunc(guesses, func(guess *segment) bool {
 			isSameFolder := guess.folder.key == current.folder.key && guess.folder.name == current.folder.name
-			return isSameFolder && guess.uids[0].First == uids.First && guess.uids[0].Last >= uids.Last
+			return isSameFolder && guess.dateKey == current.dateKey &&
+				guess.uids[0].First == uids.First && guess.uids[0].Last >= uids.Last
 		})
 		if index < 0 {
 			remaining = append(remaining, current)
@@ -118,6 +128,16 @@ func (s *session) newSearchCommand(returnOptions string, keys ...string) *wire.C
 		text += "CHARSET UTF-8 "
 	}
 	return wire.NewCommand(text+criteria, "SEARCH", "ESEARCH")
+}
+
+// newSaveCommand returns a command that keeps the messages that satisfy key, which is ASCII, as "$".
+func newSaveCommand(key string) *wire.Command {
+	return wire.NewCommand("UID SEARCH RETURN (SAVE) " + key)
+}
+
+// newPartialSaveCommand keeps only the first maxCount messages (RFC 5267, and RFC 9394 for the effect on "$").
+func newPartialSaveCommand(key string, maxCount int) *wire.Command {
+	return wire.NewCommand("UID SEARCH RETURN (SAVE PARTIAL 1:" + strconv.Itoa(maxCount) + ") " + key)
 }
 
 func isSearchCommand(command *wire.Command) bool { return slices.Contains(command.Accepts, "SEARCH") }
@@ -176,25 +196,44 @@ func (o *operation) parseSearchResults(commands []*wire.Command, requested wire.
 	return slices.Compact(uids), o.memory.Reserve(4 * cap(uids))
 }
 
+// serverKeys says how much of a filter the server applies.
+type serverKeys struct {
+	// wordlessKey covers the dates and the ids, and wholeKey also the words. hasWords is true if the two differ.
+	wordlessKey, wholeKey string
+	hasWords              bool
+	// hasUntrusted is true if wholeKey lacks a predicate on the header. needsHeaders is that of segment.
+	hasUntrusted, needsHeaders bool
+}
+
+func (o *operation) buildServerKeys(filter query.Filter) (keys serverKeys) {
+	builder := o.newCriteriaBuilder(true)
+	keys.wordlessKey = o.buildServerKey(filter, builder, isWordless)
+	keys.wholeKey = o.buildServerKey(filter, builder, acceptAny)
+	keys.hasWords = keys.wholeKey != keys.wordlessKey && keys.wholeKey != ""
+	keys.hasUntrusted = slices.ContainsFunc(listPredicates(filter), func(predicate *query.Predicate) bool {
+		return isHeaderPredicate(predicate) && !o.trustsHeaderSearch(predicate)
+	})
+	// The days of margin around a period would otherwise fill replies. The turns of an earlier walk count those rows.
+	filtersDates := !o.trustsDates() || o.searchesDateText() || o.isDovecot && o.UsesContract
+	keys.needsHeaders = (filtersDates && isNarrowedBy(filter, isTimePredicate)) ||
+		((!keys.hasWords || keys.hasUntrusted) && isNarrowedBy(filter, isHeaderPredicate))
+	return keys
+}
+
 // listSearchSteps returns the steps that set the matches of segments in one round trip. refineSegments may narrow them.
 func (o *operation) listSearchSteps(segments []*segment) (steps []step) {
-	builder := o.newCriteriaBuilder(true)
-	isUntrusted := func(predicate *query.Predicate) bool {
-		return isHeaderPredicate(predicate) && !o.trustsHeaderSearch(predicate)
-	}
 	for _, current := range segments {
-		wordlessKey := o.buildServerKey(current.filter, builder, isWordless)
-		wholeKey := o.buildServerKey(current.filter, builder, acceptAny)
-		hasUntrusted := slices.ContainsFunc(listPredicates(current.filter), isUntrusted)
-		hasWords := wholeKey != wordlessKey && wholeKey != ""
-		current.needsHeaders = ((!o.trustsDates() || o.searchesDateText()) && isNarrowedBy(current.filter, isTimePredicate)) ||
-			((!hasWords || hasUntrusted) && isNarrowedBy(current.filter, isHeaderPredicate))
-		steps = append(steps, o.newSegmentStep(current, wordlessKey, current.isSaved, &current.matches))
-		if hasWords {
-			steps = append(steps, o.listExclusionSteps(current, wholeKey)...)
+		keys := o.buildServerKeys(current.filter)
+		current.needsHeaders = keys.needsHeaders
+		steps = append(steps, o.newSegmentStep(current, keys.wordlessKey, current.isSaved, &current.matches))
+		if keys.hasWords {
+			steps = append(steps, o.listExclusionSteps(current, keys.wholeKey)...)
 		}
-		if hasUntrusted && o.NeedsFormat1Rows() {
+		if keys.hasUntrusted && o.NeedsFormat1Rows() {
 			steps = append(steps, o.listRetentionSteps(current)...)
+		}
+		if current.isSaved {
+			steps = append(steps, o.listSavedSteps(current, keys)...)
 		}
 	}
 	return steps

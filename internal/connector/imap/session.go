@@ -73,9 +73,16 @@ func (c *connector) openSession(ctx context.Context, mailboxName string) (*sessi
 	s := &session{owner: c, mailboxName: mailboxName}
 	s.attachRequest(ctx, nil)
 	defer s.closeOnCancel(ctx)()
-	if err := s.connect(ctx); err != nil {
+	connect, listsWithLogin := func() error { return s.connect(ctx) }, mailboxName != "" && c.listsWithLogin.Load()
+	if listsWithLogin {
+		connect = func() error { return s.connectAndList(ctx) }
+	}
+	if err := connect(); err != nil {
 		s.Close()
 		return nil, unwrapStaleError(err)
+	}
+	if listsWithLogin {
+		return s, nil
 	}
 	// The request meets any failure from here on again, and reports it.
 	if err := s.prepareConnection(); source.IsAuthenticationFailure(err) {
@@ -83,6 +90,9 @@ func (c *connector) openSession(ctx context.Context, mailboxName string) (*sessi
 		return nil, err
 	} else if err != nil {
 		s.client = nil
+	}
+	if mailboxName != "" && s.allowsListingWithLogin() {
+		c.listsWithLogin.Store(true)
 	}
 	return s, nil
 }

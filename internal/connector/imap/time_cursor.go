@@ -12,6 +12,9 @@ import (
 // refusal would pass for the move of a delivered copy, since both leave the copyProgress without a match.
 const refusalFolderKey = math.MaxUint32 - 1
 
+// copiesFolderKey is the folder key of a cursor among copies that must have its whole length, because a hint follows.
+const copiesFolderKey = refusalFolderKey - 1
+
 // getWideDigest returns 0 if no date is withheld.
 func (r keyRange) getWideDigest() uint32 { return uint32(r.undatedDigest >> 32) }
 
@@ -39,6 +42,10 @@ func (w *timeWalk) encodeCopyCursor(key, next timeKey, delivered copyProgress, f
 	stored.uid = delivered.encodeUID(found.getWideDigest())
 	if len(found.refusals) > 0 {
 		stored.folderKey = refusalFolderKey
+		return w.layout.encodeTimeCursor(stored, w.estimateSpacing(found))
+	}
+	if w.writesHints {
+		stored.folderKey = copiesFolderKey
 		return w.layout.encodeTimeCursor(stored, w.estimateSpacing(found))
 	}
 	if w.direction < 0 {

@@ -22,67 +22,107 @@ const (
 type keySearch struct {
 	*timeWalk
 	operation *operation
+	// planned is nil if the search finds its own period.
+	planned  *period
+	prefetch *prefetch
 	// keyByLocation holds the keys that have been fetched.
 	keyByLocation map[location]timeKey
 	// undatedDigest is that of keyRange.
 	undatedDigest uint64
 }
 
-// listKeys searches the period that the spacing of the cursor suggests if usesSpacing. Otherwise it searches the whole
-// remainder, and shortens that if it holds too many messages.
-func (w *timeWalk) listKeys(o *operation, usesSpacing bool) (keyRange, error) {
+// listKeys searches planned if the server can search by date. If planned is nil, it searches the whole remainder, and
+// shortens that if it holds too many messages.
+func (w *timeWalk) listKeys(o *operation, planned *period) (result keyRange, err error) {
 	o.needsArrivals = true
 	k := &keySearch{timeWalk: w, operation: o, keyByLocation: w.keysByMailbox[o.mailbox]}
-	if o.isRepeated {
+	if k.keyByLocation == nil {
+		k.keyByLocation = map[location]timeKey{}
+		defer func() { w.memory.Release(keyBytes * len(k.keyByLocation)) }()
+	} else if o.isRepeated {
 		clear(k.keyByLocation) // The earlier attempt may have read another folder.
 	}
-	result := keyRange{horizon: w.end}
-	usesSpacing = usesSpacing && o.trustsDates()
-	if usesSpacing {
-		result.horizon = w.estimateHorizon()
+	if o.trustsDates() {
+		k.planned = planned
 	}
-	folders, err := o.getKnownFolders()
+	k.prefetch = o.newPrefetch(w.prefetchBatch, k.isInGuessedPeriod)
+	defer func() { err = k.prefetch.waitForParsers(err) }()
+	folders, segments, horizon, err := k.searchPeriod()
 	if err != nil {
 		return result, err
-	}
-	guesses := k.listSegments(folders, result.horizon, usesSpacing)
-	extendGuesses(guesses)
-	folders, err = o.listFolders(k.listPeriodSteps(guesses)...)
-	if err != nil {
-		return result, err
-	}
-	// Otherwise hasSameUndatedDigest compares the UIDVALIDITY.
-	hasPlainUIDValidity := o.trustsDates() || w.spacing <= encodeUndatedDigest(0)
-	if err := o.checkUIDValidity(folders, w.after.folderKey); err != nil && hasPlainUIDValidity {
-		return result, err
-	}
-	if !w.layout.hasFolders {
-		result.uidValidity = folders[0].uidValidity
-	}
-	segments := k.listSegments(folders, result.horizon, usesSpacing)
-	if err := o.runSteps(k.listPeriodSteps(reuseGuesses(segments, guesses))...); err != nil {
-		return result, err
-	}
-	if !usesSpacing && o.trustsDates() {
-		segments, result.horizon, err = k.shortenPeriod(folders, segments)
-		if err != nil {
-			return result, err
-		}
 	}
 	if err := o.refineSegments(segments); err != nil {
 		return result, err
 	}
 	keys, err := k.fetchKeys(segments)
 	if err == nil {
-		keys, err = k.appendMovedKeys(keys, folders, result.horizon)
+		keys, err = k.appendMovedKeys(keys, folders, horizon)
 	}
-	result.isExhaustive = !o.trustsDates()
-	result.undatedDigest = k.undatedDigest
-	result.keys = w.sortKeys(keys, result.horizon)
+	result = keyRange{
+		keys: w.sortKeys(keys, horizon), horizon: horizon, prefetched: k.prefetch.messageByLocation,
+		isExhaustive: !o.trustsDates(), undatedDigest: k.undatedDigest,
+	}
+	if !w.layout.hasFolders {
+		result.uidValidity = folders[0].uidValidity
+	}
 	if refused := o.findRefusal(); refused != nil {
 		w.addRefusal(&result, refused)
 	}
 	return result, err
+}
+
+// searchPeriod returns the current folders, and the results of searching them up to horizon.
+func (k *keySearch) searchPeriod() (folders []folder, segments []*segment, horizon int64, err error) {
+	o := k.operation
+	folders, err = o.getKnownFolders()
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	guesses, _ := k.planSegments(folders)
+	extendGuesses(guesses)
+	folders, err = o.listFolders(o.listSearchSteps(guesses)...)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	// Otherwise hasSameUndatedDigest compares the UIDVALIDITY.
+	hasPlainUIDValidity := o.trustsDates() || k.spacing <= encodeUndatedDigest(0)
+	if err := o.checkUIDValidity(folders, k.after.folderKey); err != nil && hasPlainUIDValidity {
+		return nil, nil, 0, err
+	}
+	segments, horizon = k.planSegments(folders)
+	err = o.runSteps(o.listSearchSteps(reuseGuesses(segments, guesses))...)
+	if err == nil && k.planned == nil && o.trustsDates() {
+		segments, horizon, err = k.shortenPeriod(folders, segments)
+	}
+	return folders, segments, horizon, err
+}
+
+// planSegments returns the first searches of folders, and the time at which they end.
+func (k *keySearch) planSegments(folders []folder) (segments []*segment, horizon int64) {
+	if k.planned == nil {
+		// chooseHorizon does not shorten the period of so few messages.
+		isSmall := countMessages(folders) <= maxSurplusKeyCount/2 && k.operation.canOverlap()
+		return k.listSegments(folders, k.end, isSmall), k.end
+	}
+	horizon = k.planned.horizon
+	if k.planned.looksAhead {
+		horizon = k.extendHorizon(horizon, folders)
+	}
+	segments = k.listSegments(folders, horizon, true)
+	if k.planned.guessesBodies && k.operation.canGuessBodies() {
+		for _, current := range segments {
+			current.prefetch, current.guessKey = k.prefetch, k.buildPeriodGuessKey()
+			current.maxGuessCount = 2 * (k.Limit + k.getMaxSurplusBodyCount())
+		}
+	}
+	return segments, horizon
+}
+
+func countMessages(folders []folder) (messageCount int64) {
+	for index := range folders {
+		messageCount += int64(folders[index].messageCount)
+	}
+	return messageCount
 }
 
 // listSegments returns the searches for the messages from the start of the walk to horizon.
@@ -97,19 +137,10 @@ func (k *keySearch) listSegments(folders []folder, horizon int64, isShort bool) 
 	for _, current := range segments {
 		current.dateKey = dateKey
 		current.isSaved = isShort && o.canSave()
+		current.keyFieldNames = k.listKeyFieldNames()
+		current.recordKey = func(items *fetchedItems) error { return k.recordKey(current.folder, items, false) }
 	}
 	return segments
-}
-
-func (k *keySearch) listPeriodSteps(segments []*segment) []step {
-	steps := k.operation.listSearchSteps(segments)
-	for _, current := range segments {
-		if current.isSaved {
-			// fetchKeys requests any key that this leaves out.
-			steps = append(steps, k.newKeyStep(current.folder, []*wire.Command{newFetchCommand("$", k.formatKeyItems())}, false))
-		}
-	}
-	return steps
 }
 
 // shortenPeriod returns the results of searching up to the result of chooseHorizon. remainder holds those up to the end.
@@ -119,7 +150,7 @@ func (k *keySearch) shortenPeriod(folders []folder, remainder []*segment) (segme
 		return remainder, horizon, err
 	}
 	segments = k.listSegments(folders, horizon, true)
-	err = k.operation.runSteps(k.listPeriodSteps(segments)...)
+	err = k.operation.runSteps(k.operation.listSearchSteps(segments)...)
 	// A message that was moved since the listing lies beyond the UIDs that were searched.
 	if slices.ContainsFunc(segments, func(current *segment) bool { return current.folder.lastUID > current.uids[0].Last }) {
 		k.operation.hasArrivals = true
@@ -163,7 +194,9 @@ func (k *keySearch) chooseHorizon(segments []*segment) (int64, error) {
 	return k.end, err
 }
 
-func (k *keySearch) formatKeyItems() string {
+func (k *keySearch) formatKeyItems() string { return formatHeaderItems(k.listKeyFieldNames()) }
+
+func (k *keySearch) listKeyFieldNames() []string {
 	fieldNames := []string{"Date"}
 	if !k.operation.trustsDates() {
 		fieldNames = k.operation.addPlaceholderField(fieldNames...)
@@ -171,7 +204,7 @@ func (k *keySearch) formatKeyItems() string {
 	if k.layout.hasFolders {
 		fieldNames = append(fieldNames, "Message-ID")
 	}
-	return formatHeaderItems(fieldNames)
+	return fieldNames
 }
 
 // clampTime returns the rank of a message whose Date header is withheld. That header may be in the range of the query, so the rank is.
@@ -179,25 +212,33 @@ func (w *timeWalk) clampTime(unixTime int64) int64 {
 	return w.limitUnixTime(max(min(unixTime, w.queryTimes.latest), w.queryTimes.earliest))
 }
 
-// newKeyStep returns a step that adds to keyByLocation. With acceptsArrival a message needs no header for that.
+// newKeyStep returns a step that calls recordKey.
 func (k *keySearch) newKeyStep(target *folder, commands []*wire.Command, acceptsArrival bool) step {
-	return newFetchStep(target, commands, (*fetchedItems).hasHeader, func(items *fetchedItems) error {
-		k.releaseItems(items)
-		if !items.hasHeader() && (!acceptsArrival || !items.hasArrival) {
-			return nil
-		}
-		header, _ := email.ParseHeader(items.sections[headerSection])
-		key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
-		if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header) && isMailFolder(target.name)) {
-			key.unixTime, key.isDateWithheld = k.clampTime(key.unixTime), true
-		}
-		// With emptyIdentity, fetchIdentities would ask for the header of an unreadable message.
-		if k.layout.hasFolders && (items.hasHeader() || !k.operation.hasUnreadableMessage) {
-			key.identity = uint32(xxh3.HashString(email.ParseMessageID(header)))
-		}
-		k.keyByLocation[key.location] = key
-		return k.memory.Reserve(keyBytes)
+	return k.operation.newHeaderStep(target, commands, func(items *fetchedItems) error {
+		return k.recordKey(target, items, acceptsArrival)
 	})
+}
+
+// recordKey adds to keyByLocation. With acceptsArrival a message needs no header for that.
+func (k *keySearch) recordKey(target *folder, items *fetchedItems, acceptsArrival bool) error {
+	if !items.hasHeader() && (!acceptsArrival || !items.hasArrival) {
+		return nil
+	}
+	header, _ := email.ParseHeader(items.sections[headerSection])
+	key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
+	if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header) && isMailFolder(target.name)) {
+		key.unixTime, key.isDateWithheld = k.clampTime(key.unixTime), true
+	}
+	// With emptyIdentity, fetchIdentities would ask for the header of an unreadable message.
+	if k.layout.hasFolders && (items.hasHeader() || !k.operation.hasUnreadableMessage) {
+		key.identity = hashIdentity(email.ParseMessageID(header))
+	}
+	_, isKnown := k.keyByLocation[key.location]
+	k.keyByLocation[key.location] = key
+	if isKnown {
+		return nil
+	}
+	return k.memory.Reserve(keyBytes)
 }
 
 func (k *keySearch) getLocation(target *folder, uid uint32) location {
@@ -274,7 +315,9 @@ func (k *keySearch) retryKeys(uidsByFolder map[*folder][]uint32) error {
 }
 
 // emptyIdentity is that of a message without a Message-ID, until fetchIdentities replaces it.
-var emptyIdentity = uint32(xxh3.HashString(""))
+var emptyIdentity = hashIdentity("")
+
+func hashIdentity(messageID string) uint32 { return uint32(xxh3.HashString(messageID)) }
 
 // fetchIdentities gives the matches of segments that lack a Message-ID the hash of their header. It takes a round trip if there are any.
 func (k *keySearch) fetchIdentities(segments []*segment) error {

@@ -3,18 +3,16 @@ package imap
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
-	// minLoginTime is about the least time in which a server opens and searches a mailbox.
-	minLoginTime = 100 * time.Millisecond
 	// maxMarginKeyCount is the number of keys, of about 170 bytes each, that a request fetches to make a second search unlikely.
 	maxMarginKeyCount = 300
 	secondsPerDay     = int64(day / time.Second)
@@ -39,8 +37,14 @@ type timeWalk struct {
 	queryTimes timeRange
 	// untimedFilter is the pushed filter without the conjuncts that start and end hold.
 	untimedFilter query.Filter
-	// keysByMailbox holds the keys that the request has fetched, so that a second search need not fetch them again.
+	// keysByMailbox holds the keys that the request has fetched, so that a second search need not fetch them again. It is
+	// nil in a mailboxMerge.
 	keysByMailbox map[mailbox]map[location]timeKey
+	// prefetchBatch bounds the messages that all searches download ahead of the reply.
+	prefetchBatch *batch
+	// hint follows the position in the cursor. writesHints is true if the cursors of the reply have one.
+	hint        string
+	writesHints bool
 }
 
 // keyRange lists, in order, the keys of all matches from the cursor to the time horizon.
@@ -55,10 +59,25 @@ type keyRange struct {
 	undatedDigest uint64
 	// refusals is covered by undatedDigest too, in any search.
 	refusals []*refusal
+	// prefetched holds the messages whose download has begun. They may lie outside the range.
+	prefetched map[location]*message
+}
+
+// addRange merges other, of another mailbox, into r. The keys must be sorted afterwards.
+func (w *timeWalk) addRange(r *keyRange, other keyRange) {
+	r.refusals = append(r.refusals, other.refusals...)
+	r.keys = append(r.keys, other.keys...)
+	r.isExhaustive = r.isExhaustive || other.isExhaustive
+	r.undatedDigest += other.undatedDigest
+	r.uidValidity = other.uidValidity
+	maps.Copy(r.prefetched, other.prefetched)
+	if w.isLater(r.horizon, other.horizon) {
+		r.horizon = other.horizon
+	}
 }
 
 func (r *request) newTimeWalk() (*timeWalk, error) {
-	w := &timeWalk{request: r, direction: 1, queryTimes: allTimes}
+	w := &timeWalk{request: r, direction: 1, queryTimes: allTimes, prefetchBatch: r.newBatch(nil)}
 	times, conjuncts := allTimes, []query.Filter{r.Filter}
 	if r.Filter.Kind == query.KindAnd {
 		conjuncts = r.Filter.Children
@@ -83,7 +102,9 @@ func (r *request) newTimeWalk() (*timeWalk, error) {
 	if !r.Cursor.Valid {
 		return w, nil
 	}
-	err := w.readCursor(r.Cursor.Value)
+	var position string
+	position, w.hint = r.capabilities.SplitCursor(r.Cursor.Value)
+	err := w.readCursor(position)
 	if w.isLater(w.after.unixTime, w.start) {
 		w.start = w.after.unixTime
 	}
@@ -107,7 +128,7 @@ func (w *timeWalk) sortKeys(keys []timeKey, horizon int64) []timeKey {
 	return keys
 }
 
-// listMessagesByTime takes one round trip if the cursor knows the spacing of the matches, and otherwise two or three.
+// listMessagesByTime takes one round trip if the cursor knows the spacing of the matches, and otherwise two on Dovecot.
 func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	w, err := r.newTimeWalk()
 	if err != nil {
@@ -117,21 +138,19 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	if err != nil || w.isLater(w.start, w.end) {
 		return page{}, err
 	}
-	if len(mailboxes) > r.maxTimeOrderMailboxCount {
-		return page{}, source.Errorf(api.SourceOverlongPage, "a page in a time order opens all %d selected mailboxes, which outlasts "+
-			"source_timeout; select some with custodian:, search in the order interleave, or raise limits.max_concurrency", len(mailboxes))
+	if len(mailboxes) > maxUnboundedMailboxCount {
+		return w.newMailboxMerge(mailboxes).listMessages(ctx)
 	}
-	w.keysByMailbox = map[mailbox]map[location]timeKey{}
-	for _, listed := range mailboxes {
-		w.keysByMailbox[listed] = map[location]timeKey{}
-	}
-	found, err := w.mergeKeys(ctx, mailboxes, w.spacing != 0)
-	if err == nil && w.spacing != 0 && len(found.keys) < r.Limit && found.horizon != w.end {
-		found, err = w.mergeKeys(ctx, mailboxes, false)
-	}
-	switch {
-	case err != nil:
+	found, err := w.searchAllMailboxes(ctx, mailboxes)
+	if err != nil {
 		return page{}, err
+	}
+	return w.finishPage(found, mailboxes)
+}
+
+// finishPage is buildPage after the checks of the cursor's digest.
+func (w *timeWalk) finishPage(found keyRange, mailboxes []mailbox) (page, error) {
+	switch {
 	case found.isExhaustive && !w.hasSameUndatedDigest(found) && len(found.refusals) == 0:
 		return page{}, errDatesChanged
 	case found.isExhaustive && !w.hasSameUndatedDigest(found), !found.isExhaustive && !w.hasSameRefusals(found):
@@ -141,28 +160,47 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	return listed, w.buildRefusalRows(listed, found.refusals)
 }
 
-// mergeKeys returns the keys of all mailboxes up to the nearest of their horizons.
-func (w *timeWalk) mergeKeys(ctx context.Context, mailboxes []mailbox, usesSpacing bool) (keyRange, error) {
-	merged := keyRange{horizon: w.end}
-	for index, current := range runInMailboxes(ctx, w.request, mailboxes, func(o *operation) (keyRange, error) { return w.listKeys(o, usesSpacing) }) {
+// searchAllMailboxes searches the period that the spacing of the cursor suggests. If there is none, or if that period
+// has too few matches, it takes the period from a sample.
+func (w *timeWalk) searchAllMailboxes(ctx context.Context, mailboxes []mailbox) (keyRange, error) {
+	w.keysByMailbox = map[mailbox]map[location]timeKey{}
+	for _, listed := range mailboxes {
+		w.keysByMailbox[listed] = map[location]timeKey{}
+	}
+	if w.spacing != 0 {
+		found, err := w.mergeKeys(ctx, mailboxes, w.estimatePeriod())
+		if err != nil || len(found.keys) >= w.Limit || found.horizon == w.end {
+			return found, err
+		}
+	}
+	planned, err := w.samplePeriod(ctx, mailboxes)
+	if err != nil {
+		return keyRange{}, err
+	}
+	return w.mergeKeys(ctx, mailboxes, planned)
+}
+
+// mergeKeys returns the keys of all mailboxes up to the nearest of their horizons. planned is that of listKeys.
+func (w *timeWalk) mergeKeys(ctx context.Context, mailboxes []mailbox, planned *period) (keyRange, error) {
+	merged := keyRange{horizon: w.end, prefetched: map[location]*message{}}
+	search := func(o *operation) (keyRange, error) { return w.listKeys(o, planned) }
+	for index, current := range runInMailboxes(ctx, w.request, mailboxes, search) {
 		if w.isMailboxRefusal(ctx, current.err) {
-			current = outcome[keyRange]{result: keyRange{horizon: w.end}}
-			w.addRefusal(&current.result, &refusal{owner: mailboxes[index]})
+			current = outcome[keyRange]{result: w.newRefusedRange(mailboxes[index])}
 		}
 		if current.err != nil {
 			return keyRange{}, current.err
 		}
-		merged.refusals = append(merged.refusals, current.result.refusals...)
-		merged.keys = append(merged.keys, current.result.keys...)
-		merged.isExhaustive = merged.isExhaustive || current.result.isExhaustive
-		merged.undatedDigest += current.result.undatedDigest
-		merged.uidValidity = current.result.uidValidity
-		if w.isLater(merged.horizon, current.result.horizon) {
-			merged.horizon = current.result.horizon
-		}
+		w.addRange(&merged, current.result)
 	}
 	merged.keys = w.sortKeys(merged.keys, merged.horizon)
 	return merged, nil
+}
+
+func (w *timeWalk) newRefusedRange(owner mailbox) keyRange {
+	refused := keyRange{horizon: w.end}
+	w.addRefusal(&refused, &refusal{owner: owner})
+	return refused
 }
 
 // buildPage returns the first messages of found. mailboxes is in the order of their keys.
@@ -176,7 +214,11 @@ func (w *timeWalk) buildPage(found keyRange, mailboxes []mailbox) (result page) 
 			copies, delivered, _ = w.selectRemainingCopies(found)
 		}
 		for index, key := range copies[:min(len(copies), w.Limit+1)] {
-			listed := &message{location: key.location, owner: mailboxes[ownerIndex], keyTime: time.Unix(key.unixTime, 0), mayRepeat: delivered.mayRepeat}
+			listed := found.prefetched[key.location]
+			if listed == nil || key.isDateWithheld || listed.parsedTime.Unix() != key.unixTime {
+				listed = &message{location: key.location, owner: mailboxes[ownerIndex]}
+			}
+			listed.keyTime, listed.mayRepeat = time.Unix(key.unixTime, 0), delivered.mayRepeat
 			delivered = delivered.addDelivery(key)
 			if w.layout.hasFolders && index+1 < len(copies) {
 				listed.cursor = w.encodeCopyCursor(key, copies[index+1], delivered, found)

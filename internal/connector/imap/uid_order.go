@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -82,14 +83,23 @@ func startSearches(searches []mailboxSearch) {
 	}
 }
 
-// prepareSearches returns the search of each of mailboxes. The first starts the second once it expects to reach its end.
+// prepareSearches returns the search of each of mailboxes. The first starts the second once it expects to reach its
+// end, and each starts the next while the reply probably lacks matches.
 func (r *request) prepareSearches(ctx context.Context, mailboxes []mailbox, after uidPosition) []mailboxSearch {
-	searches := make([]mailboxSearch, len(mailboxes))
+	searches, guessDistances := make([]mailboxSearch, len(mailboxes)), make([]atomic.Int64, len(mailboxes))
+	if len(mailboxes) > 0 {
+		guessDistances[0].Store(after.spacing.getDistance(r.countGuessedMatches()))
+	}
 	for index, target := range mailboxes {
-		template := folderWalk{after: after.moveToMailbox(target), startNextMailbox: func() {}}
+		template := folderWalk{after: after.moveToMailbox(target)}
+		template.startNextMailbox = func(guessDistance int64) {
+			if index+1 < len(searches) && (index == 0 || guessDistance > 0) {
+				guessDistances[index+1].Store(guessDistance)
+				startSearches(searches[index+1 : index+2])
+			}
+		}
 		if index == 0 {
 			template.prefetchCount = r.Limit
-			template.startNextMailbox = func() { startSearches(searches[1:min(2, len(searches))]) }
 		}
 		searches[index] = sync.OnceValues(func() (page, error) {
 			release, err := r.admitDownload(ctx, target, template.prefetchCount)
@@ -99,7 +109,7 @@ func (r *request) prepareSearches(ctx context.Context, mailboxes []mailbox, afte
 			defer release()
 			return runOperation(preferFolder(ctx, template.after.folderKey), r, target, func(o *operation) (page, error) {
 				walk := template
-				walk.operation = o
+				walk.operation, walk.guessDistance = o, guessDistances[index].Load()
 				return walk.listMessages()
 			})
 		})

@@ -18,6 +18,8 @@ const (
 	firstWindowCount = 4
 	// maxUIDsPerPrefetch bounds the UIDs that are requested for each message that is needed, should they all exist.
 	maxUIDsPerPrefetch = 4
+	// minSpacingCount is the least number of following matches that give the spacing of a cursor.
+	minSpacingCount = 50
 )
 
 // folderWalk finds the next matches in one mailbox, by folder and UID.
@@ -25,8 +27,11 @@ type folderWalk struct {
 	*operation
 	after uidPosition
 	// prefetchCount bounds the messages that are downloaded in the round trip of the search.
-	prefetchCount    int
-	startNextMailbox func()
+	prefetchCount int
+	// guessDistance is the number of UIDs that probably hold the matches which the reply lacks before this mailbox.
+	guessDistance int64
+	// startNextMailbox receives what remains of guessDistance after this mailbox.
+	startNextMailbox func(guessDistance int64)
 }
 
 // searchPlan lists the ranges of UIDs that a request searches.
@@ -43,7 +48,14 @@ type searchPlan struct {
 	err error
 }
 
-// listMessages takes one round trip, and a second one if the server cannot apply the filter.
+func (p *searchPlan) countUIDs() (uidCount int64) {
+	for _, searched := range p.segments {
+		uidCount += int64(searched.uids.CountUIDs())
+	}
+	return uidCount
+}
+
+// listMessages takes one round trip, and a second one for the header fields unless the server canOverlap.
 func (w *folderWalk) listMessages() (page, error) {
 	folders, err := w.getKnownFolders()
 	if err != nil {
@@ -51,9 +63,9 @@ func (w *folderWalk) listMessages() (page, error) {
 	}
 	guess := w.planSearch(folders)
 	if guess.isAtEnd {
-		w.startNextMailbox()
+		w.startNextMailbox(w.guessDistance - guess.countUIDs())
 	}
-	prefetched := w.guessMessages(guess)
+	prefetched := w.newPrefetch(w.newBatch(nil), nil)
 	isListed := guess.leavesFolder || !w.layout.hasFolders
 	folders, err = w.runGuess(guess, prefetched, isListed)
 	if err != nil {
@@ -98,21 +110,19 @@ func (w *folderWalk) listMessages() (page, error) {
 	return result, nil
 }
 
-// runGuess sends the searches of guess and the first FETCH of prefetched, and returns the current folders. Without isListed
-// only the folder of the cursor is current.
-func (w *folderWalk) runGuess(guess searchPlan, prefetched []*message, isListed bool) (folders []folder, err error) {
-	extendGuesses(guess.segments)
-	steps := w.listSearchSteps(guess.segments)
-	if len(prefetched) > 0 {
-		group := messageGroup{}
-		for _, current := range prefetched {
-			group[current.uid] = current
-		}
-		download := w.newDownload(w.newBatch(prefetched))
-		defer func() { err = download.waitForParsers(err) }()
+// runGuess sends the searches of guess and the first FETCH of their likely matches, and returns the current folders.
+// Without isListed only the folder of the cursor is current.
+func (w *folderWalk) runGuess(guess searchPlan, prefetched *prefetch, isListed bool) (folders []folder, err error) {
+	defer func() { err = prefetched.waitForParsers(err) }()
+	var steps []step
+	uids := w.guessUIDs(guess)
+	if len(uids) > 0 {
 		// The messages are parsed while the server searches.
-		steps = slices.Insert(steps, 0, download.newStartStep(guess.segments[0].folder, group, false))
+		steps = append(steps, prefetched.newListedStep(guess.segments[0].folder, uids))
 	}
+	w.planOverlap(guess.segments, prefetched, uids)
+	extendGuesses(guess.segments)
+	steps = append(steps, w.listSearchSteps(guess.segments)...)
 	if isListed && w.mayMissRemoval() {
 		return w.closeAndListFolders(steps...)
 	}
@@ -246,34 +256,55 @@ func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder
 	return findNextFolder(position, finished, folders)
 }
 
-// guessMessages returns the messages that the first segment of guess is likely to match: those that the cursor lists,
-// or without a filter the next UIDs.
-func (w *folderWalk) guessMessages(guess searchPlan) (messages []*message) {
+// guessUIDs returns the messages that the first segment of guess is likely to match: those that the cursor lists,
+// or without a filter the next UIDs. It returns none if the server's search gives a better guess.
+func (w *folderWalk) guessUIDs(guess searchPlan) (uids []uint32) {
 	if len(guess.segments) == 0 || w.wasRefused || w.getMeter() != nil {
 		return nil
 	}
 	first := guess.segments[0]
-	var uids []uint32
 	if first.folder.key == w.after.folderKey {
 		uids = slices.Clone(w.after.upcoming[:min(len(w.after.upcoming), w.prefetchCount)])
 	}
-	if missingCount := w.prefetchCount - len(uids); first.filter.Kind == query.KindTrue {
-		uid := slices.Max(append([]uint32{guess.starts[0].uid}, uids...))
-		uidCount := min(w.after.spacing.getDistance(missingCount), maxUIDsPerPrefetch*int64(missingCount))
-		for lastUID := min(addUIDs(uid, uint64(uidCount)), first.uids[0].Last); uid < lastUID; uid++ {
-			uids = append(uids, uid+1)
+	missingCount := w.prefetchCount - len(uids)
+	if first.filter.Kind != query.KindTrue {
+		if missingCount > 0 && w.guessDistance > 0 && w.canGuessBodies() {
+			return nil
 		}
+		return uids
 	}
-	for _, uid := range uids {
-		messages = append(messages, w.newMessage(first.folder, uid))
+	uid := slices.Max(append([]uint32{guess.starts[0].uid}, uids...))
+	uidCount := min(w.after.spacing.getDistance(missingCount), maxUIDsPerPrefetch*int64(missingCount))
+	for lastUID := min(addUIDs(uid, uint64(uidCount)), first.uids[0].Last); uid < lastUID; uid++ {
+		uids = append(uids, uid+1)
 	}
-	return messages
+	return uids
 }
 
-func (w *folderWalk) newMessage(target *folder, uid uint32) *message {
-	return &message{
-		location: location{w.mailbox.key, target.key, uid}, owner: w.mailbox,
-		folderName: target.name, uidValidity: target.uidValidity,
+// planOverlap lets the searches of segments fetch their header fields and their likely matches in the same round trip.
+// listedUIDs is the result of guessUIDs.
+func (w *folderWalk) planOverlap(segments []*segment, prefetched *prefetch, listedUIDs []uint32) {
+	if !w.canOverlap() {
+		return
+	}
+	distance := w.guessDistance
+	if len(listedUIDs) >= w.Limit || !w.canGuessBodies() {
+		distance = 0
+	}
+	for index, current := range segments {
+		keys := w.buildServerKeys(current.filter)
+		uidCount, guessesBodies := current.uids.CountUIDs(), distance > 0 && (index > 0 || len(listedUIDs) == 0)
+		// A saved search is one command, whatever search_window says.
+		isShort := keys.wholeKey == "" ||
+			uidCount/current.folder.getUIDsPerMessage() <= firstWindowCount*uint64(w.options.SearchWindow)
+		current.isSaved = isShort && !keys.hasWords && (keys.needsHeaders || guessesBodies)
+		if guessesBodies {
+			current.prefetch, current.maxGuessCount = prefetched, w.Limit
+		}
+		if guessesBodies && keys.needsHeaders {
+			current.maxGuessCount += w.Limit/4 + 4 // The server also finds the words of an address in other addresses.
+		}
+		distance -= int64(uidCount)
 	}
 }
 
@@ -298,26 +329,39 @@ func (w *folderWalk) skipUnusedUIDs(plan *searchPlan) error {
 	return err
 }
 
+// estimateSpacing returns the spacing of the matches that follow plan. After the last message of a period, that is the
+// distance to the period in another folder.
+func (w *folderWalk) estimateSpacing(plan *searchPlan) spacing {
+	const minGapFactor = 8
+	matchCount := int64(countMatches(plan.segments))
+	mean := newSpacing(plan.countUIDs(), matchCount)
+	if matchCount == 0 || !isNarrowedBy(w.Filter, isTimePredicate) {
+		return mean
+	}
+	last := plan.segments[len(plan.segments)-1]
+	gap := int64(last.uids[0].Last - slices.Max(append([]uint32{last.uids[0].First}, last.matches...)))
+	if gap*matchCount <= minGapFactor*(plan.countUIDs()-gap) {
+		return mean
+	}
+	return max(mean, newSpacing(int64(firstWindowCount*w.options.SearchWindow), int64(2*w.Limit)))
+}
+
 // buildPage returns the matches of plan, up to one more than the limit. It reuses those among prefetched.
-func (w *folderWalk) buildPage(plan searchPlan, prefetched []*message) (result page) {
-	prefetchedByLocation := map[location]*message{}
-	for _, current := range prefetched {
-		prefetchedByLocation[current.location] = current
-	}
-	var uidCount uint64
-	for _, searched := range plan.segments {
-		uidCount += searched.uids.CountUIDs()
-	}
-	plan.end.spacing = newSpacing(int64(uidCount), int64(countMatches(plan.segments)))
+func (w *folderWalk) buildPage(plan searchPlan, prefetched *prefetch) (result page) {
+	plan.end.spacing = w.estimateSpacing(&plan)
 	for segmentIndex, searched := range plan.segments {
 		position := plan.starts[segmentIndex]
-		position.spacing = plan.end.spacing
 		for index, uid := range searched.matches[:min(len(searched.matches), w.Limit+1-len(result.messages))] {
-			found := prefetchedByLocation[location{w.mailbox.key, searched.folder.key, uid}]
+			found := prefetched.messageByLocation[location{w.mailbox.key, searched.folder.key, uid}]
 			if found == nil {
 				found = w.newMessage(searched.folder, uid)
 			}
 			position.uid = uid
+			position.spacing = plan.end.spacing
+			// Matches come in runs, as those of a period do, so the known ones say more than the mean.
+			if count := max(w.Limit, minSpacingCount); index+count < len(searched.matches) {
+				position.spacing = newSpacing(int64(searched.matches[index+count]-uid), int64(count))
+			}
 			if position.spacing > 1 || searched.filter.Kind != query.KindTrue {
 				position.upcoming = searched.matches[index+1:]
 			}

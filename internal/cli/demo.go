@@ -39,6 +39,9 @@ func newDemoCommand() *cobra.Command {
 					return err
 				}
 			}
+			if !command.Flags().Changed("federation") && !command.Flags().Changed("records") {
+				options.PeopleFile = demo.FormatPeopleFile()
+			}
 			return demo.Run(command.Context(), options, command.OutOrStdout())
 		},
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	EngineCount int
 	// HasPeers lists the engine nodes under peers, so that each source has owners among them.
 	HasPeers bool
+	// PeopleFile, if not nil, is the content of the nodes' people_file, unless Directory already has one.
+	PeopleFile []byte
 	// EngineMaxProcs and SourceMaxProcs set GOMAXPROCS. Zero means all cores for an engine, and an equal share of
 	// them for a source, because idle schedulers spin (journal/decisions/simulator.md).
 	EngineMaxProcs, SourceMaxProcs int
@@ -258,6 +260,15 @@ func (c *Cluster) writeEngineFiles(ctx context.Context, siteEntries []map[string
 	}
 	if siteEntries != nil {
 		settings.Engine["sources"] = siteEntries
+	}
+	if c.options.PeopleFile != nil {
+		path := filepath.Join(c.Directory, "people.yaml")
+		settings.Engine["people_file"] = filepath.Base(path)
+		if _, err := os.Stat(path); err != nil {
+			if err := os.WriteFile(path, c.options.PeopleFile, 0o600); err != nil {
+				return err
+			}
+		}
 	}
 	maps.Copy(settings.Engine, c.options.Federation.Engine)
 	config, err := settings.BuildEngineConfig(addresses)

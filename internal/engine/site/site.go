@@ -107,7 +107,7 @@ type Stream struct {
 	ReadsSequentially bool
 	Class             scheduler.Class
 	HasTimedOut       bool
-	// MaxRetainedBytes ends the stream after that many bytes of matches.
+	// MaxRetainedBytes bounds the matches of one batch, and in an export those of the whole stream.
 	MaxRetainedBytes int
 	// MaxContinuationBytes is the space that the token has for the Position and the Hint of a continuation together.
 	MaxContinuationBytes int

@@ -143,7 +143,10 @@ func (s *siteStream) serveDemand(ctx context.Context, demand iterator.Demand) er
 }
 
 func (s *siteStream) hasReachedLimit() bool {
-	maxBytes := s.LimitRetainedBytes(maxStreamBytes)
+	maxBytes := maxStreamBytes
+	if s.asked.Class == scheduler.ClassBackground { // An export has memory for one reply of each source.
+		maxBytes = s.LimitRetainedBytes(maxBytes)
+	}
 	isAtLimit := s.replyCount >= s.maxReplyCount || s.matchlessCount > (merge.MaxMatchlessReplies-1)*s.reply.maxScanRequests || s.byteCount >= maxBytes
 	return isAtLimit && !s.lacksHint
 }

@@ -1,0 +1,107 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/sim/link"
+	"github.com/fedsearch/fedsearch/internal/sim/scenario"
+	"github.com/fedsearch/fedsearch/internal/sim/simsource"
+)
+
+// unevenSites is a random federation of 60 sources at 10 sites, without delays and quotas.
+type unevenSites struct {
+	sources    []federation.Source
+	simulators []*simsource.Server
+	sites      []*testSite
+	node       *engine.Engine
+}
+
+func startUnevenSites(b *testing.B, seed uint64, textPushdown string) *unevenSites {
+	defaults := federation.Settings{
+		"service_time": "0s", "tail_fraction": 0, "latency_step": "0s", "requests_per_second": 0, "http2": false,
+		"field_pushdown": map[string]string{"text": textPushdown}, "engine": map[string]any{"limits": nil, "hedging": "off"},
+	}
+	resolved, err := (&federation.Spec{Preset: federation.PresetRandom, Seed: seed, SourceCount: 60, Defaults: defaults}).Resolve()
+	require.NoError(b, err)
+	started := &unevenSites{sources: resolved.Sources}
+	var entries []string
+	for members := range slices.Chunk(resolved.Sources, 6) {
+		var directEntries []string
+		for index := range members {
+			members[index].Name = formatSourceName(len(started.simulators))
+			simulator, err := simsource.New(&members[index])
+			require.NoError(b, err)
+			listener := listen(b, link.Settings{Off: true})
+			serveSource(b, simulator, listener, "")
+			entry, err := yaml.Marshal(members[index].BuildEngineEntry(listener.Addr().String()))
+			require.NoError(b, err)
+			started.simulators, directEntries = append(started.simulators, simulator), append(directEntries, string(entry))
+		}
+		added := startSite(b, 1, directEntries...)
+		started.sites, entries = append(started.sites, added), append(entries, added.entries...)
+	}
+	started.node = newEngine(b, entries...)
+	return started
+}
+
+// pageCosts sums the costs of some pages. repeatCount counts those that sent a site more than one request.
+type pageCosts struct{ pageCount, repeatCount, requestCount, rowCount float64 }
+
+// readPage adds the costs of request to costs.
+func (u *unevenSites) readPage(b *testing.B, request api.SearchRequest, costs *pageCosts) (nextToken string) {
+	addCounters := func(sign float64) {
+		for _, simulator := range u.simulators {
+			counters := simulator.GetCounters()
+			costs.requestCount += sign * float64(counters.Requests)
+			costs.rowCount += sign * float64(counters.Rows)
+		}
+	}
+	addCounters(-1)
+	page, err := u.node.Search(b.Context(), engine.Caller{}, &request)
+	require.NoError(b, err)
+	page.Release()
+	addCounters(1)
+	var maxRequestCount int64
+	for _, current := range u.sites {
+		maxRequestCount = max(maxRequestCount, current.requestCount.Swap(0))
+	}
+	if costs.pageCount++; maxRequestCount > 1 {
+		costs.repeatCount++
+	}
+	return page.NextPageToken
+}
+
+// BenchmarkSecondSiteRequests counts the pages that take a second round trip, on the searches of workloads/sites.yaml.
+func BenchmarkSecondSiteRequests(b *testing.B) {
+	const seedCount, searchCount, pageCount = 4, 25, 8
+	for _, textPushdown := range []string{"exact", "none"} {
+		for _, order := range []api.Order{api.OrderInterleave, api.OrderNewest} {
+			b.Run(fmt.Sprintf("text=%s/%s", textPushdown, order), func(b *testing.B) {
+				var costs [2]pageCosts
+				for seed := range uint64(seedCount) {
+					started := startUnevenSites(b, seed+1, textPushdown)
+					for _, search := range scenario.DrawSearches(seed+1, started.sources, order)[:searchCount] {
+						request := api.SearchRequest{Query: search.Query, Sources: search.Sources, Order: order, PageSize: &search.PageSize}
+						for index := 0; index < pageCount && (index == 0 || request.PageToken != ""); index++ {
+							request = api.SearchRequest{PageToken: started.readPage(b, request, &costs[min(index, 1)])}
+						}
+					}
+				}
+				for index, name := range []string{"first", "next"} {
+					b.ReportMetric(100*costs[index].repeatCount/costs[index].pageCount, name+"-second-%")
+					b.ReportMetric(costs[index].requestCount/costs[index].pageCount, name+"-requests")
+					b.ReportMetric(costs[index].rowCount/costs[index].pageCount, name+"-rows")
+				}
+				b.ReportMetric(0, "ns/op")
+			})
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/query/people"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -69,6 +70,8 @@ type boundSource struct {
 	capabilities  source.Capabilities
 	hasTimeRanges bool
 	rowSize       prefetch.RowSize
+	// member is nil unless the source is behind a gateway.
+	member *site.Member
 }
 
 // canSeekTime reports whether a walk can start the source at any time.
@@ -86,6 +89,7 @@ func New(options Options) (*Engine, error) {
 	var inputs []plan.Input
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}
+		bound.member = site.FindMember(configured.Connector)
 		engine.sources = append(engine.sources, bound)
 		engine.sourcesByName[bound.Name] = bound
 		inputs = append(inputs, plan.Input{Name: bound.Name, Connector: bound.Connector})

@@ -88,6 +88,7 @@ func (r *walkRun) startMerge(reader iterator.BatchReader, options merge.Options)
 	}
 	options.CanStore = r.token.CanStore
 	options.GetMaxEmptyReplies = r.getMaxEmptyReplies
+	options.GetSiteShare = r.buildSiteShares()
 	r.merge = merge.NewWalk(r.token.Plan.GetMergePlan(), r.token.State, reader, options)
 }
 

@@ -97,6 +97,8 @@ type Capabilities struct {
 	// AppliesWholeFilter is true for a gateway, which applies any filter as the engine would. The other fields then describe the
 	// source behind it, which the engine reads through package site. The cursors of FetchPage are the gateway's own.
 	AppliesWholeFilter bool
+	// PushesByField is true if the source behind a gateway is no PredicateClassifier, so that Schema tells which rows it sends.
+	PushesByField bool
 	// PrefersRanges is true if a walk should seek by ranges where it can, although the cursors are keysets.
 	PrefersRanges bool
 	// RequestsRunAhead is true if the configuration asks for the guard of package runahead, and HasGuardedCursors if the

@@ -24,6 +24,7 @@ type GatewayPaging struct {
 	OpaqueRowCursors   bool   `json:"opaque_row_cursors,omitempty" yaml:"opaque_row_cursors,omitempty"`
 	ReversesCursors    bool   `json:"reverses_cursors,omitempty" yaml:"reverses_cursors,omitempty"`
 	HasTimeInEveryRow  bool   `json:"time_in_every_row,omitempty" yaml:"time_in_every_row,omitempty"`
+	PushesByField      bool   `json:"pushes_by_field,omitempty" yaml:"pushes_by_field,omitempty"`
 	ReadsSequentially  bool   `json:"sequential,omitempty" yaml:"sequential,omitempty"`
 }
 
@@ -35,7 +36,7 @@ func NewGatewayPaging(capabilities *source.Capabilities) *GatewayPaging {
 		MaxCursorBytes: capabilities.MaxCursorBytes, MaxTimeCursorBytes: capabilities.MaxTimeCursorBytes,
 		MaxIDBytes: capabilities.MaxIDBytes, OpaqueRowCursors: capabilities.OpaqueRowCursors,
 		ReversesCursors: capabilities.ReversesCursors, HasTimeInEveryRow: capabilities.HasTimeInEveryRow,
-		ReadsSequentially: capabilities.ReadsSequentially,
+		ReadsSequentially: capabilities.ReadsSequentially, PushesByField: capabilities.PushesByField,
 	}
 }
 
@@ -51,7 +52,7 @@ func (p *GatewayPaging) applyTo(capabilities *source.Capabilities, settings *con
 	capabilities.RowCost, capabilities.MaxIDBytes = p.RowCost, p.MaxIDBytes
 	capabilities.MaxCursorBytes, capabilities.MaxTimeCursorBytes = p.MaxCursorBytes, p.MaxTimeCursorBytes
 	capabilities.ReversesCursors, capabilities.HasTimeInEveryRow = p.ReversesCursors, p.HasTimeInEveryRow
-	capabilities.ReadsSequentially = p.ReadsSequentially
+	capabilities.ReadsSequentially, capabilities.PushesByField = p.ReadsSequentially, p.PushesByField
 	return nil
 }
 

@@ -69,6 +69,18 @@ type Demand struct {
 	ExpectedRowCount int64
 	// IsEndUnlikely defers a read that only the end of the stream needs, which then takes a further round trip.
 	IsEndUnlikely bool
+	// Goal concerns only a gateway. No Iterator reads it.
+	Goal Goal
+}
+
+// Goal lets the streams of one site read beyond their demands, until they hold MatchCount matches together.
+type Goal struct {
+	MatchCount int64
+	// MaxRowCount bounds the rows that they scan together.
+	MaxRowCount int64
+	// IsByKey counts only the matches that no unread row of those streams can precede. No row after Horizon is then needed.
+	IsByKey bool
+	Horizon Key
 }
 
 // Progress is how far an iterator has come since its Start.

@@ -24,36 +24,29 @@ func getMatchLimit(startRowCount int64) int {
 
 // getTurnLength returns the number of rows that ends a turn of the source at index that starts after startRowCount rows.
 func (w *Walk) getTurnLength(index int, startRowCount int64, rowsPerMatch RowsPerEvent) int {
-	planned, isFiltered := w.plan.Sources[index], w.isFiltered(index)
+	planned := w.plan.Sources[index]
 	sourcePage := int64(planned.Window)
 	// A window that crossed a multiple of the source's page size would take two consecutive requests.
 	window := sourcePage - startRowCount%sourcePage
 	switch adaptive := rowsPerMatch.getScaled() * turnMatches / estimateScale; {
-	case !isFiltered && planned.FixedPageSize:
+	case !planned.IsFiltered && planned.FixedPageSize:
 		window = min(window, turnMatches-startRowCount%sourcePage%turnMatches)
-	case !isFiltered && w.plan.HasFixedTurns:
+	case !planned.IsFiltered && w.plan.HasFixedTurns:
 		window = turnMatches
-	case !isFiltered:
+	case !planned.IsFiltered:
 		window = min(turnMatches, sourcePage)
 	case startRowCount > 0 && adaptive*3/2 < window:
 		window = adaptive
 	}
 	if w.isSlotless != nil && w.isSlotless[index] {
-		window = min(window, w.plan.getOpeningRows(index)-startRowCount)
+		window = min(window, w.storedPlan.getOpeningRows(index)-startRowCount)
 	}
 	return int(window)
 }
 
-// isFiltered reports whether the stream of the source at index can hold rows that do not match. The plan assumes that of
-// a source behind a gateway, and its first batch decides before any row is consumed.
-func (w *Walk) isFiltered(index int) bool {
-	batch := w.inputs[index].batch
-	return w.plan.Sources[index].IsFiltered && (batch == nil || !batch.IsUnfiltered)
-}
-
 // takesTurns reports whether the source at index gets a turn once it has consumed rowCount rows.
 func (w *Walk) takesTurns(index int, rowCount int64) bool {
-	isDeferred := w.isSlotless != nil && w.isSlotless[index] && rowCount >= w.plan.getOpeningRows(index)
+	isDeferred := w.isSlotless != nil && w.isSlotless[index] && rowCount >= w.storedPlan.getOpeningRows(index)
 	return w.state.Sources[index].Status == Active && !w.inputs[index].hasFailed && !isDeferred
 }
 
@@ -129,11 +122,11 @@ func (w *Walk) continueTurn() error {
 	state.TurnRows += rowCount
 	// A turn ends with the row that completes it, never later, so that a page boundary there changes nothing.
 	if rowCount >= windowRows || state.TurnMatches >= getMatchLimit(startRowCount) {
-		if w.isFiltered(index) {
+		if w.plan.Sources[index].IsFiltered {
 			sourceState.RowsPerMatch = sourceState.RowsPerMatch.update(sourceState.RowsPerMatch.getWeight(startRowCount), int64(state.TurnRows), int64(state.TurnMatches))
 		}
-		if startRowCount < w.plan.getOpeningRows(index) {
-			w.isSlotless = ListSlotless(w.plan, state)
+		if startRowCount < w.storedPlan.getOpeningRows(index) {
+			w.isSlotless = ListSlotless(w.storedPlan, state)
 		}
 		w.passTurn()
 	}
@@ -152,7 +145,7 @@ func (w *Walk) refillTurn(startRowCount int64) error {
 		return err
 	}
 	w.markExhausted(index)
-	w.isSlotless = ListSlotless(w.plan, w.state)
+	w.isSlotless = ListSlotless(w.storedPlan, w.state)
 	if startRowCount > 0 { // The forecast of a first turn already allows for an empty source.
 		w.forecastTurns()
 	}

@@ -49,6 +49,7 @@ func (w *Walk) mergeByTime() error {
 		}
 		merge.seekMatch(index)
 	}
+	merge.setSiteHorizon()
 	merge.forecastHeads()
 	for !w.isPageFinished() {
 		index := merge.findLeastHead()

@@ -36,6 +36,9 @@ type Options struct {
 	CanStore func(state *State, indexes []int) bool
 	// GetMaxEmptyReplies, if set, returns that setting of the source at index, or zero for the default.
 	GetMaxEmptyReplies func(index int) int
+	// GetSiteShare is nil unless a source is behind a gateway. It returns the share of the sources that are at the site of the
+	// source at index, or zero if that is read directly.
+	GetSiteShare func(index int) float64
 }
 
 // Row is one delivered row.
@@ -71,7 +74,8 @@ type Page struct {
 
 // Walk produces consecutive pages from a state.
 type Walk struct {
-	plan *Plan
+	// plan is storedPlan with what the Walk has guessed or learned about the filters of gateways. The slots follow storedPlan.
+	plan, storedPlan *Plan
 	// start is never changed.
 	start, state *State
 	reader       iterator.BatchReader
@@ -85,6 +89,9 @@ type Walk struct {
 	pageSize, byteCount, scannedRows int
 	// missCount counts the times that the merge needed a row that no forecast had asked for.
 	missCount int
+	// siteGoal is set in a time order, without its MatchCount. The known heads fill the page up to provenHorizon.
+	siteGoal      iterator.Goal
+	provenHorizon iterator.Key
 	// endRate is that of the last forecast. forecast_ends.go defines it.
 	endRate float64
 	// isUninterruptible is true once a token has proved too small for the progress of a search.
@@ -99,10 +106,12 @@ func NewWalk(walkPlan *Plan, state *State, reader iterator.BatchReader, options 
 	for index := range inputs {
 		inputs[index].rescanCount = state.Sources[index].RescanCount
 	}
-	return &Walk{
-		plan: walkPlan, start: state, state: state.Clone(), reader: reader, options: options,
+	created := &Walk{
+		plan: walkPlan, storedPlan: walkPlan, start: state, state: state.Clone(), reader: reader, options: options,
 		inputs: inputs, isSlotless: ListSlotless(walkPlan, state),
 	}
+	created.guessSiteFilters()
+	return created
 }
 
 // NextPage returns up to pageSize rows. The Walk is unusable after an error or a page that is recovering.
@@ -264,6 +273,7 @@ func (w *Walk) acceptBatch(index int, batch *iterator.Batch) {
 	current := &w.inputs[index]
 	current.storeContinuation(&w.state.Sources[index]) // The next checkpoint may lie beyond the page.
 	current.setBatch(batch)
+	w.learnSiteFilter(index, batch)
 	current.skipRescannedRows()
 	current.replyCount++
 	current.stall.AddBatch(batch)
@@ -300,6 +310,8 @@ func (w *Walk) request(index int, demand iterator.Demand) {
 	if w.options.ReadAhead > 0 {
 		demand = iterator.Demand{MinRowCount: w.roundUpToWindow(index, demand.MinRowCount)}
 		demand.ExpectedRowCount = demand.MinRowCount
+	} else if w.isAtSite(index) {
+		demand = w.widenSiteDemand(index, demand)
 	}
 	demand.IsEndUnlikely = w.getEndChance(index, demand.MinRowCount) < maxSourceEndRisk
 	passedRowCount := current.rowCount + int64(current.rescanCount)

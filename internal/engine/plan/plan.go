@@ -118,9 +118,10 @@ func (p *Plan) buildSource(input Input) Source {
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
 	common.IsFiltered = filters.residual.Kind != query.KindTrue
-	if capabilities.AppliesWholeFilter { // Only a batch tells whether the gateway filters. Its entry gives the likely division.
-		common.IsFiltered = filters.pushed.Kind != query.KindTrue
+	if capabilities.AppliesWholeFilter { // The entry gives the likely division. Unless it is sure, a batch tells the merge the rest.
+		mayBeFiltered := filters.pushed.Kind != query.KindTrue && !capabilities.PushesByField
 		filters.pushed, filters.residual = splitByPushdown(filters.pushed, common.Schema, input.Connector)
+		common.IsFiltered = mayBeFiltered || filters.residual.Kind != query.KindTrue
 	}
 	if common.IsFiltered {
 		common.ExtraRowCost = max(capabilities.RowCost-1, 0)

@@ -75,6 +75,9 @@ func NewProfile(connector source.Connector) *Profile {
 		profile.Fields = append(profile.Fields, profileField{field.Name, uint8(field.Type), uint8(field.Pushdown), uint8(field.Traits)})
 	}
 	shape, _ := json.Marshal([]any{profile.Fields, capabilities.AppliesWholeFilter, capabilities.ConjunctionsOnly}) // These types always encode.
+	if capabilities.PushesByField {
+		shape = append(shape, " by field"...)
+	}
 	profile.Shape = xxh3.Hash(shape)
 	if hashes := capabilities.SettingHashes; hashes != nil {
 		profile.CommonHash, profile.TimeOrdersHash = hashes.Common, hashes.TimeOrders

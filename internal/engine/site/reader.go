@@ -175,6 +175,9 @@ func (r *Reader) buildStream(filterIndex int) Stream {
 	demand.MaxRowCount -= r.progress.RowCount
 	demand.ExpectedRowCount = max(demand.ExpectedRowCount-r.progress.RowCount, 0)
 	demand.MinMatchCount -= r.progress.MatchCount
+	if r.progress.RowCount > 0 { // Which streams share the request for a remainder depends on timing.
+		demand.Goal = iterator.Goal{}
+	}
 	built := Stream{
 		SourceName: r.member.SourceName, FilterIndex: filterIndex, Overlays: r.options.Overlays,
 		Method: definition.Method, Window: definition.Window, Start: r.start, Demand: demand, Locators: r.options.Locators,

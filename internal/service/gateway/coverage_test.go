@@ -31,7 +31,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
 				"NullKeys ReadsSequentially IsUnverified MaxFileMemoryBytes FileLimit ClosedFields MaxPageSize FixedPageSize RowCost CursorType " +
-				"MaxCursorBytes MaxTimeCursorBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges HasTimeInEveryRow",
+				"MaxCursorBytes MaxTimeCursorBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges PushesByField HasTimeInEveryRow",
 			local: "CursorFormat MaxHintBytes AppliesWholeFilter RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat",
 		},
 		reflect.TypeFor[source.PageRequest](): {

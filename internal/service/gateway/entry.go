@@ -116,6 +116,9 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		description.OrderedBy = capabilities.OrderedBy.String()
 	}
 	description.Paging = native.NewGatewayPaging(capabilities)
+	if _, hasClassifier := source.As[source.PredicateClassifier](u.connector); !hasClassifier {
+		description.Paging.PushesByField = true
+	}
 	if capabilities.RequestsRunAhead {
 		guarded := runahead.Guard(u.connector).Capabilities()
 		description.Paging.MaxCursorBytes, description.Paging.MaxTimeCursorBytes = guarded.MaxCursorBytes, guarded.MaxTimeCursorBytes

@@ -39,6 +39,7 @@ type siteReply struct {
 	cancel          context.CancelFunc
 	streams         []siteStream
 	filters         filterCache
+	startTime       time.Time
 	maxScanRequests int
 	// relay sends the streams whose source is another gateway.
 	relay *site.Dispatcher
@@ -94,7 +95,7 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 		return err
 	}
 	defer lease.Release()
-	reply := &siteReply{gateway: g, generation: current, request: request, writer: writer, openCount: len(request.Streams)}
+	reply := &siteReply{gateway: g, generation: current, request: request, writer: writer, openCount: len(request.Streams), startTime: time.Now()}
 	reply.ctx, reply.cancel = context.WithCancel(httpRequest.Context())
 	defer reply.cancel()
 	writer.Header().Set("Content-Type", native.SiteMediaType)
@@ -134,7 +135,6 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	r.maxScanRequests = settings.MaxScanRequests
 	r.relay = site.NewDispatcher(r.ctx, site.Options{CallerID: callerID, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger})
 	r.streams = make([]siteStream, len(request.Streams))
-	contexts := make([]context.Context, len(r.streams))
 	for index := range r.streams {
 		asked, current := &request.Streams[index], &r.streams[index]
 		*current = siteStream{
@@ -144,24 +144,38 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 			Caller: callerID, Class: asked.Class, AllowIncomplete: request.AllowIncomplete, HasTimedOut: asked.HasTimedOut,
 		}}
 		if current.upstream != nil {
-			current.policy = current.upstream.policy
+			current.policy, current.rowCost = current.upstream.policy, current.upstream.capabilities.RowCost
 		}
-		contexts[index] = r.ctx
+		current.ctx, current.demand = r.ctx, asked.Demand
 		if request.Timeout > 0 && request.Timeout < settings.SourceTimeout {
 			current.progress = &progress{}
-			contexts[index], current.cancel = context.WithCancelCause(r.ctx)
+			current.ctx, current.cancel = context.WithCancelCause(r.ctx)
 		}
 	}
 	r.mutex.Lock()
 	r.heartbeat = time.AfterFunc(firstHeartbeatDelay, r.sendHeartbeat)
 	r.mutex.Unlock()
 	defer r.close()
-	var running sync.WaitGroup
-	for index := 1; index < len(r.streams); index++ {
-		running.Go(func() { r.streams[index].serve(contexts[index]) })
+	var all, members []*siteStream
+	for index := range r.streams {
+		if all = append(all, &r.streams[index]); request.Streams[index].Demand.Goal.MatchCount > 0 {
+			members = append(members, &r.streams[index])
+		}
 	}
-	r.streams[0].serve(contexts[0])
-	running.Wait()
+	for round := all; len(round) > 0; round = planRound(members) {
+		var running sync.WaitGroup
+		for _, current := range round[1:] {
+			running.Go(current.serve)
+		}
+		round[0].serve()
+		running.Wait()
+	}
+	r.waitingCount.Add(1) // The end of the handler flushes these frames.
+	for _, member := range members {
+		if !member.hasEnded {
+			member.finish(nil)
+		}
+	}
 }
 
 // close returns the writer to net/http.

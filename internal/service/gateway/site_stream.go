@@ -28,7 +28,8 @@ type siteStream struct {
 	index    int
 	asked    *site.Stream
 	upstream *upstream
-	// cancel ends the reads of the stream with a cause.
+	// cancel ends ctx with a cause. It is nil unless the heartbeat watches the stream.
+	ctx    context.Context //nolint:containedctx // A stream lives for one request.
 	cancel context.CancelCauseFunc
 	// silence is the time for which the heartbeat has found the source silent.
 	silence time.Duration
@@ -44,7 +45,12 @@ type siteStream struct {
 	isFormatChecked bool
 
 	reader site.BatchSource
+	demand iterator.Demand
 	sent   iterator.Progress
+	// matchKeys, spacing and rowCost serve the goal.
+	matchKeys []iterator.Key
+	spacing   float64
+	rowCost   int
 	// matchlessCount counts the round trips to the source without a match, and byteCount the matches.
 	replyCount, maxReplyCount, matchlessCount, byteCount int
 	// lacksHint is true if the last checkpoint has lost the progress of a search, which must then end in this reply.
@@ -52,15 +58,21 @@ type siteStream struct {
 	hasEnded  bool
 }
 
-// serve sends the frames of the stream, the last of which has its End.
-func (s *siteStream) serve(ctx context.Context) {
-	startTime, code := time.Now(), "ok"
-	end := &site.StreamEnd{}
-	if err := s.sendBatches(ctx); err != nil && s.reply.ctx.Err() != nil {
+// serve sends the batches of the demand. It then ends the stream, unless its goal may need more.
+func (s *siteStream) serve() {
+	if err := s.sendBatches(s.ctx); err != nil || s.hasEnded || !s.mayExtend() {
+		s.finish(err)
+	}
+}
+
+// finish sends the End of the stream unless its last batch has, and counts the stream.
+func (s *siteStream) finish(err error) {
+	code, end := "ok", &site.StreamEnd{}
+	if err != nil && s.reply.ctx.Err() != nil {
 		code = "canceled"
 	} else if err != nil {
-		if ctx.Err() != nil {
-			err = context.Cause(ctx)
+		if s.ctx.Err() != nil {
+			err = context.Cause(s.ctx)
 		}
 		failure := s.reply.gateway.reportFailure(s.asked.SourceName, err)
 		code, end.Failure = string(failure.Code), &site.Failure{
@@ -70,15 +82,19 @@ func (s *siteStream) serve(ctx context.Context) {
 	}
 	if s.upstream != nil {
 		s.upstream.metrics.recordStream(&s.sent)
-		s.upstream.metrics.recordRequest(code, time.Since(startTime))
+		s.upstream.metrics.recordRequest(code, time.Since(s.reply.startTime))
 	}
 	if !s.hasEnded {
+		s.hasEnded = true
 		_ = s.reply.writeFrame(&site.Frame{StreamIndex: s.index, End: end}) // The node has gone.
 	}
 }
 
 func (s *siteStream) sendBatches(ctx context.Context) (err error) {
 	defer stream.RecoverPanic(&err)
+	if s.reader != nil {
+		return s.serveDemand(ctx)
+	}
 	if s.upstream == nil {
 		return source.Errorf(api.SourceReconfigured, "no source is named %.64q; check the path of url", s.asked.SourceName)
 	}
@@ -97,7 +113,7 @@ func (s *siteStream) sendBatches(ctx context.Context) (err error) {
 	if err := s.openReader(); err != nil {
 		return err
 	}
-	return s.serveDemand(ctx, s.asked.Demand)
+	return s.serveDemand(ctx)
 }
 
 func (s *siteStream) openReader() (err error) {
@@ -119,8 +135,10 @@ func (s *siteStream) openReader() (err error) {
 	return err
 }
 
-// serveDemand sends batches until demand is served, or the stream has had its share of one reply.
-func (s *siteStream) serveDemand(ctx context.Context, demand iterator.Demand) error {
+// serveDemand sends batches until the demand is served, or the stream has had its share of one reply.
+func (s *siteStream) serveDemand(ctx context.Context) error {
+	demand := s.demand
+	demand.Goal = iterator.Goal{}
 	for s.sent.CountMissingRows(&demand) > 0 && !s.hasReachedLimit() {
 		if gate := s.reply.gateway.gate; gate != nil && s.asked.Class == scheduler.ClassBackground {
 			gate.PauseStream(ctx)
@@ -129,7 +147,7 @@ func (s *siteStream) serveDemand(ctx context.Context, demand iterator.Demand) er
 		if err != nil {
 			return cmp.Or(s.checkStreamFormat(false), err) // A changed format explains the failure.
 		}
-		if batch == nil {
+		if batch == nil { // Only a gateway behind this one ends a request before it has served the demand.
 			return nil
 		}
 		if err := s.checkStreamFormat(true); err != nil {
@@ -170,7 +188,7 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 		frame.Batch.IsPipelined = s.matchlessCount%s.reply.maxScanRequests != 0
 	}
 	s.countBatch(batch)
-	if s.sent.HasEnded || s.sent.CountMissingRows(&s.asked.Demand) == 0 || s.hasReachedLimit() {
+	if s.hasReachedLimit() || s.sent.CountMissingRows(&s.demand) == 0 && !s.mayExtend() {
 		frame.End, s.hasEnded = &site.StreamEnd{}, true
 	}
 	return s.reply.writeFrame(frame)
@@ -178,6 +196,7 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 
 func (s *siteStream) countBatch(batch *iterator.Batch) {
 	s.sent.AddBatch(batch)
+	s.recordKeys(batch)
 	s.replyCount++
 	if batch.IsMatchlessRoundTrip() {
 		s.matchlessCount++

@@ -1,0 +1,98 @@
+package merge
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+)
+
+// A gateway serves a demand in one round trip however many requests it takes, and only its batches tell whether it rejects rows.
+
+const (
+	// rejectedRowFactor bounds the rows that a gateway scans for each that a forecast has taken for a match.
+	rejectedRowFactor = 4
+	// largeSiteShare is the share of the sources from which a site reads for a whole page, whatever the pace.
+	largeSiteShare = 0.4
+	// densePaceFactor multiplies the span of time that is allowed for a page unless it is a scan.
+	densePaceFactor = 2
+)
+
+func (w *Walk) isAtSite(index int) bool {
+	return w.options.GetSiteShare != nil && w.options.GetSiteShare(index) > 0
+}
+
+// guessSiteFilters lets the forecasts take a source behind a gateway for unfiltered if it pushes its whole filter, and has
+// rejected no row so far.
+func (w *Walk) guessSiteFilters() {
+	for index, planned := range w.plan.Sources {
+		if planned.IsFiltered && planned.IsPrefiltered && w.state.Sources[index].RowsPerMatch == 0 && w.isAtSite(index) {
+			w.setFiltered(index, false)
+		}
+	}
+}
+
+// learnSiteFilter replaces the guess for the source at index by what batch says, before any of its rows is consumed.
+func (w *Walk) learnSiteFilter(index int, batch *iterator.Batch) {
+	if w.storedPlan.Sources[index].IsFiltered && w.plan.Sources[index].IsFiltered == batch.IsUnfiltered {
+		w.setFiltered(index, !batch.IsUnfiltered)
+	}
+}
+
+func (w *Walk) setFiltered(index int, isFiltered bool) {
+	if w.plan == w.storedPlan {
+		w.plan = new(*w.storedPlan)
+		w.plan.Sources = slices.Clone(w.plan.Sources)
+	}
+	w.plan.Sources[index] = new(*w.plan.Sources[index])
+	w.plan.Sources[index].IsFiltered = isFiltered
+}
+
+// widenSiteDemand returns demand, for the source at index, with what else the page may need of a gateway.
+func (w *Walk) widenSiteDemand(index int, demand iterator.Demand) iterator.Demand {
+	if !w.plan.Sources[index].IsFiltered && w.inputs[index].batch == nil {
+		demand.MinMatchCount = demand.MinRowCount
+		demand.MaxRowCount = max(rejectedRowFactor*demand.MinRowCount, int64(w.plan.Sources[index].Window))
+	}
+	if w.inputs[index].requestedRows == 0 && w.missCount == 0 && w.scannedRows == 0 {
+		demand.Goal = w.getSiteGoal(index)
+	}
+	return demand
+}
+
+// getSiteGoal returns the goal of the first demand of the source at index. Later demands share their requests by chance.
+func (w *Walk) getSiteGoal(index int) iterator.Goal {
+	goal, planned := w.siteGoal, w.plan.Sources[index]
+	if planned.HasTightQuota || !goal.IsByKey && (!planned.IsFiltered || w.state.RowOffset > 0) {
+		return iterator.Goal{}
+	}
+	goal.MatchCount = int64(w.pageSize) + 1
+	share := w.options.GetSiteShare(index)
+	goal.MaxRowCount = int64(min(share/largeSiteShare, 1) * MaxScannedRows)
+	switch {
+	case share >= largeSiteShare:
+		goal.Horizon = w.provenHorizon
+		if !goal.IsByKey { // The turns leave some of the matches that were read for the next page.
+			goal.MatchCount += int64(matchMargin * math.Sqrt(float64(w.pageSize)))
+		}
+	case planned.IsFiltered && !goal.Horizon.HasValue(): // If each site scanned without a bound, most of that would be unused.
+		return iterator.Goal{}
+	}
+	return goal
+}
+
+// setSiteHorizon records a key that the page is unlikely to pass.
+func (m *timeMerge) setSiteHorizon() {
+	least := m.findLeastHead()
+	if m.options.GetSiteShare == nil || m.options.ReadAhead > 0 || least < 0 {
+		return
+	}
+	rowCount := m.pageSize + int(math.Sqrt(float64(m.pageSize))) + 1
+	if m.getWalkRowsPerMatch() < minScanRowsPerMatch {
+		rowCount *= densePaceFactor
+	}
+	m.siteGoal = iterator.Goal{IsByKey: true, Horizon: m.estimateScanEnd(least, rowCount)}
+	if m.provenHorizon = m.findHorizon(m.pageSize + 1).Key; m.provenHorizon.Compare(m.siteGoal.Horizon) < 0 {
+		m.siteGoal.Horizon = m.provenHorizon
+	}
+}

@@ -161,7 +161,10 @@ func (w *cutWriter) Write(data []byte) (int, error) {
 		w.remainingBytes -= len(data)
 		return w.ResponseWriter.Write(data)
 	}
-	_, _ = w.ResponseWriter.Write(data[:max(w.remainingBytes, 0)])
+	if w.remainingBytes < 0 {
+		return 0, io.ErrClosedPipe
+	}
+	_, _ = w.ResponseWriter.Write(data[:w.remainingBytes])
 	w.remainingBytes = -1
 	controller := http.NewResponseController(w.ResponseWriter)
 	_ = controller.Flush()

@@ -195,7 +195,7 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 		return missed, false
 	case l.contract.Class != ClassUnordered: // Its rows cannot move.
 		return l.accept(cut), true
-	case shift == 0 && (l.precedesSuccessor(cut) || !l.hasOtherSuccessor(cut) && l.followsPredecessors(index, predecessorRunLength)):
+	case shift == 0 && l.isUnmoved(index):
 		return l.accept(cut), true
 	case shift == 0 && !l.isSearch:
 		// The stored cursor still leads here. If it holds a key, a search can find the anchor at another index.
@@ -210,6 +210,18 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 		return l.needRows(cut), true
 	}
 	return l.locateDetachedAnchor(index)
+}
+
+// isUnmoved reports whether the anchor, which is at its expected index, has no other neighbors.
+func (l *anchorLocator) isUnmoved(index int) bool {
+	cut := index + 1
+	switch {
+	case l.successor.isKnown() && (cut < len(l.rows) || l.isLast):
+		return l.precedesSuccessor(cut)
+	case index == 0: // Rows that tie in the source's sort may have changed their order around it.
+		return l.rowCount == 1 || l.predecessor.find(l.rows[cut:min(cut+followingRowCount, len(l.rows))]) < 0
+	}
+	return l.followsPredecessors(index, predecessorRunLength)
 }
 
 // locateDetachedAnchor applies case 3.

@@ -45,7 +45,7 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 		switch isTie := r.contract.HasKey && rows[len(rows)-1].Key == later[0].Key; {
 		case !isReproduced:
 			return r.passShift(read, sharedIndex)
-		case advances: // Some sources start each reply with the last row of the previous one.
+		case advances && r.proof.canCompareRows(): // Some sources start each reply with the last row of the previous one.
 			return r.joinReply(read, sharedIndex)
 		case sharedIndex >= 0 || !isTie || findHash(later, rows[len(rows)-1].Hash) >= 0:
 			return nil, newLeadBackError()

@@ -109,6 +109,9 @@ func (w *Walk) interruptPage() error {
 		if search := w.inputs[index].recovery; search != nil {
 			next.Sources[index].Continuation, next.Sources[index].IsStalled = search.continuation, search.isStalled
 			next.Sources[index].IsRecovering = w.state.Sources[index].IsRecovering
+		}
+		// A token that dropped another cursor for this progress would need a further search, and so on without an end.
+		if w.inputs[index].recovery != nil || next.Sources[index].HasRemainingRows() && next.Sources[index].Continuation.Hint != "" {
 			indexes = append(indexes, index)
 		}
 	}

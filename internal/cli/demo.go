@@ -20,7 +20,7 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo",
 		Short: "Run 60 simulated sources, 3 engine nodes and a balancer on this machine",
 		Example: `  fedsearch demo
-  fedsearch demo --sites 8
+  fedsearch demo --source-count 1000 --sites 20
   fedsearch demo --records ~/exports`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

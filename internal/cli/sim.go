@@ -26,13 +26,18 @@ func newSimCommand() *cobra.Command {
 }
 
 // federationFlags selects the simulated sources.
-type federationFlags struct{ path, recordsPath, preset string }
+type federationFlags struct {
+	path, recordsPath, preset string
+	sourceCount int
+}
 
 func (f *federationFlags) register(command *cobra.Command, defaultPreset federation.Preset) {
 	flags := command.Flags()
 	flags.StringVar(&f.path, "federation", "", "federation `FILE` that describes the sources")
 	flags.StringVar(&f.recordsPath, "records", "", "`PATH` of a JSON Lines file, or of a directory whose .jsonl files are the sources")
-	flags.StringVar(&f.preset, "preset", string(defaultPreset), fmt.Sprintf("60 generated sources, one of %v", federation.Presets))
+	flags.StringVar(&f.preset, "preset", string(defaultPreset), fmt.Sprintf("generated sources, one of %v", federation.Presets))
+	flags.IntVar(&f.sourceCount, "source-count", 0, "number of generated sources, up to 1000 (default: that of the preset)")
+	command.MarkFlagsMutuallyExclusive("federation", "records", "source-count")
 	command.MarkFlagsMutuallyExclusive("federation", "records", "preset")
 }
 
@@ -40,7 +45,7 @@ func (f *federationFlags) loadFederation() (_ *federation.Federation, err error)
 	if f.path != "" {
 		return federation.Load(f.path)
 	}
-	spec := &federation.Spec{Preset: federation.Preset(f.preset)}
+	spec := &federation.Spec{Preset: federation.Preset(f.preset), SourceCount: f.sourceCount}
 	if f.recordsPath != "" {
 		spec, err = federation.BuildRecordsSpec(f.recordsPath)
 		if err != nil {

@@ -21,6 +21,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/ports"
 )
 
+// maxSourcesWithoutCatalog is the size from which the nodes of a cluster get a source catalog.
+const maxSourcesWithoutCatalog = 120
+
 // Options describes a cluster.
 type Options struct {
 	Federation *federation.Federation
@@ -277,6 +280,12 @@ func (c *Cluster) writeEngineFiles(ctx context.Context, siteEntries []map[string
 	}
 	if err := os.WriteFile(c.ConfigPath, config, 0o600); err != nil {
 		return err
+	}
+	if len(c.Sources) > maxSourcesWithoutCatalog && len(c.Engines) > 0 {
+		command := exec.CommandContext(ctx, c.options.EngineBinary, "catalog", "--config", c.ConfigPath)
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%s catalog: %w: %s", c.options.EngineBinary, err, output)
+		}
 	}
 	// An existing key is kept, so that bookmarks survive a restart of the whole cluster in the same directory.
 	if _, err := os.Stat(c.KeyPath); err == nil || len(c.Engines) == 0 {

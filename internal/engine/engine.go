@@ -61,15 +61,18 @@ type Engine struct {
 	// termKeys seal the checkpoints of term reports, the current key first.
 	termKeys [][]byte
 	// sources is sorted by name.
-	sources       []*boundSource
-	sourcesByName map[string]*boundSource
+	sources         []*boundSource
+	sourcesByName   map[string]*boundSource
+	hasValueListers bool
 }
 
 type boundSource struct {
 	*Source
 	capabilities  source.Capabilities
 	hasTimeRanges bool
-	rowSize       prefetch.RowSize
+	// valueLister is nil unless the connector is one.
+	valueLister source.ValueLister
+	rowSize     prefetch.RowSize
 	// member is nil unless the source is behind a gateway.
 	member *site.Member
 }
@@ -90,6 +93,8 @@ func New(options Options) (*Engine, error) {
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}
 		bound.member = site.FindMember(configured.Connector)
+		bound.valueLister, _ = source.As[source.ValueLister](configured.Connector)
+		engine.hasValueListers = engine.hasValueListers || bound.valueLister != nil
 		engine.sources = append(engine.sources, bound)
 		engine.sourcesByName[bound.Name] = bound
 		inputs = append(inputs, plan.Input{Name: bound.Name, Connector: bound.Connector})
@@ -122,6 +127,7 @@ func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchR
 func (w *openedWalk) search(ctx context.Context, allowsIncomplete bool) (*Page, error) {
 	// The tokens of a backward page lead past its rows, so they could not keep the position of a source that it lacks.
 	allowsIncomplete = allowsIncomplete && !w.token.State.IsBackward
+	w.prefetchValues()
 	if w.token.Bookmark != nil {
 		return w.reopenBookmark(ctx, allowsIncomplete)
 	}

@@ -28,14 +28,36 @@ const (
 // fieldValues holds what the sources of a walk know about the values of one field.
 type fieldValues struct {
 	field query.Field
+	terms []query.BoundTerm
 	// sources lists those that have the field. sets is parallel to it.
 	sources []*boundSource
 	sets    []source.ValueSet
 }
 
-// listUnknownValueNotices reports each value in the query that no source with a closed set of values has. It uses only
-// the sources that the caller may read.
+// listUnknownValueNotices reports each value in the query that no source with a closed set of values has.
 func (w *openedWalk) listUnknownValueNotices() (notices []api.SourceFailure) {
+	for _, values := range w.listFieldValues() {
+		notices = append(notices, values.listNotices()...)
+	}
+	return notices
+}
+
+// prefetchValues starts the requests that listUnknownValueNotices will wait for, so that they overlap the reads of the page.
+func (w *openedWalk) prefetchValues() {
+	for _, values := range w.listFieldValues() {
+		values.peekSets(math.MaxInt64)
+		if values.hasClosedSet() && len(values.selectUnknownTerms(slices.Clone(values.terms))) > 0 {
+			values.peekSets(currentValuesAge)
+		}
+	}
+}
+
+// listFieldValues returns the fields in which the query has a term whose value a source may know. It uses only the sources
+// that the caller may read.
+func (w *openedWalk) listFieldValues() (listed []*fieldValues) {
+	if !w.engine.hasValueListers {
+		return nil
+	}
 	valuesByField := map[string]*fieldValues{}
 	var closedFields []string
 	for _, bound := range w.sources {
@@ -59,19 +81,22 @@ func (w *openedWalk) listUnknownValueNotices() (notices []api.SourceFailure) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(valuesByField)) {
 		values := valuesByField[name]
-		notices = append(notices, values.listNotices(w.token.Plan.Query.BindKeywordTerms(values.field))...)
+		if values.terms = w.token.Plan.Query.BindKeywordTerms(values.field); len(values.terms) > 0 {
+			listed = append(listed, values)
+		}
 	}
-	return notices
+	return listed
 }
 
-func (v *fieldValues) listNotices(terms []query.BoundTerm) (notices []api.SourceFailure) {
+func (v *fieldValues) listNotices() (notices []api.SourceFailure) {
+	terms := v.terms
 	// A cached list suffices to know a value, so a correct query waits for no source.
 	for _, maxAge := range []time.Duration{math.MaxInt64, currentValuesAge} {
 		if len(terms) == 0 {
 			return nil
 		}
 		v.loadSets(maxAge)
-		if !slices.ContainsFunc(v.sets, func(set source.ValueSet) bool { return set.IsClosed }) {
+		if !v.hasClosedSet() {
 			return nil
 		}
 		terms = v.selectUnknownTerms(terms)
@@ -84,15 +109,30 @@ func (v *fieldValues) listNotices(terms []query.BoundTerm) (notices []api.Source
 	return notices
 }
 
-func (v *fieldValues) loadSets(maxAge time.Duration) {
+func (v *fieldValues) hasClosedSet() bool {
+	return slices.ContainsFunc(v.sets, func(set source.ValueSet) bool { return set.IsClosed })
+}
+
+// peekSets sets the lists that are cached and at most maxAge old, and starts to fetch the others.
+func (v *fieldValues) peekSets(maxAge time.Duration) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
 	v.sets = make([]source.ValueSet, len(v.sources))
-	var loads sync.WaitGroup
+	v.fillSets(ctx, maxAge)
+}
+
+// loadSets is peekSets that waits for those fetches, which run side by side.
+func (v *fieldValues) loadSets(maxAge time.Duration) {
+	v.peekSets(maxAge)
+	v.fillSets(context.Background(), maxAge)
+}
+
+func (v *fieldValues) fillSets(ctx context.Context, maxAge time.Duration) {
 	for index, bound := range v.sources {
-		if lister, canList := source.As[source.ValueLister](bound.Connector); canList {
-			loads.Go(func() { v.sets[index] = lister.ListValues(context.Background(), v.field.Name, maxAge) })
+		if bound.valueLister != nil && !v.sets[index].IsClosed {
+			v.sets[index] = bound.valueLister.ListValues(ctx, v.field.Name, maxAge)
 		}
 	}
-	loads.Wait()
 }
 
 func (v *fieldValues) selectUnknownTerms(terms []query.BoundTerm) []query.BoundTerm {

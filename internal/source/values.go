@@ -31,7 +31,8 @@ type ValueSet struct {
 // ValueLister is implemented by a connector that knows all values of CustodianField, or of a field in
 // Capabilities.ClosedFields.
 type ValueLister interface {
-	// ListValues may return a result that is up to maxAge old. The caller must not modify it.
+	// ListValues may return a result that is up to maxAge old. The caller must not modify it. With a ctx that is done,
+	// it returns at once, and a fetch that it has started goes on.
 	ListValues(ctx context.Context, field string, maxAge time.Duration) ValueSet
 }
 

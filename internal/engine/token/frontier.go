@@ -42,7 +42,7 @@ func getDefaultRole(planned *plan.Source) role {
 	switch {
 	case planned.IsEmpty:
 		return roleEmpty
-	case planned.Method.Class != iterator.ClassSeekable:
+	case planned.Method.Class != iterator.ClassSeekable || planned.DefersUntimedRows:
 		return roleOwn
 	}
 	return roleAhead
@@ -61,7 +61,7 @@ func newFrontier(walkPlan *plan.Plan, state *merge.State) *frontier {
 	for index := range state.Sources {
 		current := &state.Sources[index]
 		// Only its continuation shows how far the scan or the search of this source has come within one key.
-		isInProgress := index == state.Turn && !current.HasHead && (current.Continuation.Position != "" || current.IsStalled)
+		isInProgress := index == state.Turn && (current.IsStalled || !current.HasHead && current.Continuation.Position != "")
 		switch f.roles[index] = getDefaultRole(&walkPlan.Sources[index]); {
 		case current.Status == merge.Dropped:
 			f.roles[index] = roleDropped

@@ -94,10 +94,10 @@ func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 	extreme := []struct {
 		tieCount, maxKey int64
 		minor            uint16
-	}{{1<<16 - 1, 1 << 56, 0}, {1<<16 - 1, 1 << 46, 999}}[random.IntN(2)]
+	}{{1<<16 - 1, 1 << 58, 0}, {1<<16 - 1, 1 << 48, 999}}[random.IntN(2)]
 	for index := range walkPlan.Sources {
 		planned, current := &walkPlan.Sources[index], &state.Sources[index]
-		current.RowCount, current.IsRestarted = 1<<24-1-int64(index), random.IntN(2) == 0
+		current.RowCount, current.IsRestarted = 1<<28-1-int64(index), random.IntN(2) == 0
 		if current.Bound = iterator.NewKey(random.Int64N(1 << 57)); hasFormats {
 			current.StreamFormat = source.NewStreamFormat(planned.Name)
 		}

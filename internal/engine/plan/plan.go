@@ -71,6 +71,8 @@ type Source struct {
 	ContentLimits
 	// IsCurrent is true if the catalog shows that the source is configured as it was planned. It saves the checks of that.
 	IsCurrent bool
+	// HasLostRanges is true if the configuration now forbids the ranges of Method. A token does not hold it.
+	HasLostRanges bool
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.

@@ -66,7 +66,7 @@ func newFrontier(walkPlan *plan.Plan, state *merge.State) *frontier {
 		case current.Status == merge.Dropped:
 			f.roles[index] = roleDropped
 		case f.roles[index] != roleAhead || !current.HasRemainingRows():
-		case isInProgress:
+		case isInProgress, walkPlan.Sources[index].HasLostRanges && current.Continuation.Position != "":
 			f.roles[index] = roleOwn
 		case !starts.IsAhead(index):
 			f.roles[index] = roleOwn

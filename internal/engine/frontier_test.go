@@ -54,7 +54,16 @@ func TestThousandSourcesGiveTheReferenceOrder(t *testing.T) {
 	}
 }
 
-// A walk keeps its frontier, so a few sources of the model can have one.
+// startWithFrontier returns request as a token with a frontier. A walk keeps that, so a few sources can have one.
+func startWithFrontier(t *testing.T, node *Engine, request api.SearchRequest) api.SearchRequest {
+	t.Helper()
+	opened := requireOpened(t, node, request)
+	opened.token.State.HasFrontier = true
+	text, err := opened.seal(opened.token.State)
+	require.NoError(t, err)
+	return api.SearchRequest{PageToken: text}
+}
+
 func TestChangesAroundAFrontier(t *testing.T) {
 	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
 		sources := make([]*modelSource, pick(random, 1, 3, 8))
@@ -63,11 +72,29 @@ func TestChangesAroundAFrontier(t *testing.T) {
 			sources[index].changesLeft = pick(random, 0, 3, 30)
 		}
 		federation := newModelFederation(t, sources)
-		opened := requireOpened(t, federation.node, api.SearchRequest{Query: matchQuery, Order: pick(random, allOrders[1:]...)})
-		opened.token.State.HasFrontier = true
-		text, err := opened.seal(opened.token.State)
-		require.NoError(t, err)
-		federation.checkWalk(t, random, api.SearchRequest{PageToken: text})
+		request := api.SearchRequest{Query: matchQuery, Order: pick(random, allOrders[1:]...)}
+		federation.checkWalk(t, random, startWithFrontier(t, federation.node, request))
+	})
+}
+
+func TestFrontierContinuesAfterASourceLosesItsRanges(t *testing.T) {
+	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
+		sources, rowCount := make([]*Source, 1+random.IntN(3)), 0
+		for index := range sources {
+			declared, rows := newDeclaredListSource(t, random, index)
+			sources[index], rowCount = newEngineSource(string(rune('a'+index)), declared, false), rowCount+len(rows)
+		}
+		node := newEngineOf(t, sources, 512<<20)
+		request := api.SearchRequest{Query: "*", Order: pick(random, allOrders[1:]...), PageSize: new(1 + random.IntN(rowCount+1))}
+		first, request := readPages(t, node, startWithFrontier(t, node, request), 1)
+		request.PageSize = new(pick(random, 1, 6))
+		nullKeys := sources[0].Connector.Capabilities().NullKeys
+		later, _ := readPages(t, redeclare(t, node, 0, nullKeys, true), request, maxTestPages)
+		requireUnmarkedRowsOnce(t, slices.Concat(first, later), rowCount)
+		if request.PageToken != "" && requireOpened(t, node, request).token.State.Sources[0].HasRemainingRows() {
+			_, err := search(t, redeclare(t, node, 0, source.NullKeysUndeclared, false), request)
+			require.Contains(t, requireSourceFailure(t, err, "a", api.SourceReconfigured).Detail, "null_keys")
+		}
 	})
 }
 

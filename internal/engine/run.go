@@ -106,6 +106,9 @@ func (w *openedWalk) checkSource(index int) *source.Error {
 		return nil
 	case w.sources[index] == nil:
 		return source.Errorf(api.SourceReconfigured, retiredDetail)
+	case w.token.State.HasFrontier && w.token.Plan.UsesContract && w.sources[index].lacksNullKeys() &&
+		w.token.Plan.Sources[index].Method.Class == iterator.ClassSeekable:
+		return source.Errorf(api.SourceReconfigured, "its entry no longer has null_keys, which its position depends on")
 	}
 	return w.token.Plan.CheckSource(index, w.sources[index].Connector, &w.sources[index].capabilities)
 }

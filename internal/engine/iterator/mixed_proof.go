@@ -228,8 +228,9 @@ func completeKeys(rows []ScannedRow, runStart int, key Key) []ScannedRow {
 func (p *mixedProof) completeWindow(rows *window) (_ *window, runStart int) {
 	key := p.keyed.key
 	runStart = findRunStart(rows.rows, key)
-	// A start at a key follows the rows without one that precede the first with that key.
-	for isAtKey := key != FirstKey && p.keyed.tieCount == 0 && p.keyed.repeats == (tieRepeats{}); isAtKey; runStart++ {
+	// A start at a key follows the rows without one that precede the first with that key, unless ranges left them for last.
+	isAtKey := key != FirstKey && p.keyed.tieCount == 0 && p.keyed.repeats == tieRepeats{}
+	for ; isAtKey && !p.plainRules.declaresTrailingNulls(); runStart++ {
 		if runStart == len(rows.rows) || !lacksKey(rows.rows[runStart]) {
 			break
 		}

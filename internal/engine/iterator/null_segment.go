@@ -46,10 +46,16 @@ func (c *Contract) getNullSegment() nullSegment {
 		return segmentUndeclared
 	case nullKeys == source.NullKeysNone:
 		return segmentNone
-	case (nullKeys == source.NullKeysLast) != c.Ordering.IsDescending:
+	case c.declaresTrailingNulls():
 		return segmentTrailing
 	}
 	return segmentLeading
+}
+
+// declaresTrailingNulls reports whether the rows without a time end the stream if it is read by ranges.
+func (c *Contract) declaresTrailingNulls() bool {
+	nullKeys := c.Capabilities.NullKeys
+	return (nullKeys != source.NullKeysUndeclared || c.seeks()) && (nullKeys == source.NullKeysLast) != c.Ordering.IsDescending
 }
 
 // isSegmentImplied reports whether the segment is the default of a protocol, and not a setting of the source.

@@ -170,6 +170,12 @@ func (l *anchorLocator) lacksPredecessors(index, maxCount int) bool {
 	return index < min(knownCount, maxCount) && l.start != startOfSelection && !l.isWholeSearch
 }
 
+// precedesPredecessor reports whether the predecessor closely follows cut, as if the source had reordered ties of its sort.
+func (l *anchorLocator) precedesPredecessor(cut int) bool {
+	isBefore := cut > 1 && l.predecessor.matches(&l.rows[cut-2])
+	return !isBefore && l.predecessor.find(l.rows[cut:min(cut+followingRowCount, len(l.rows))]) >= 0
+}
+
 // precedesConsumedRows reports whether the predecessor, or a run of the history, follows cut.
 func (l *anchorLocator) precedesConsumedRows(cut int) bool {
 	following := l.rows[cut:min(cut+maxShuffledRows, len(l.rows))]
@@ -191,7 +197,7 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 	cut := index + 1
 	shift := l.getShift(cut)
 	switch {
-	case index < 0:
+	case index < 0, l.hasRejectedAnchor && !l.precedesSuccessor(cut):
 		return missed, false
 	case l.contract.Class != ClassUnordered: // Its rows cannot move.
 		return l.accept(cut), true
@@ -204,6 +210,8 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 		return missed, false
 	}
 	switch {
+	case l.precedesSuccessor(cut) && l.precedesPredecessor(cut):
+		return missed, false
 	case l.precedesSuccessor(cut):
 		return l.locateShiftedAnchor(cut)
 	case len(l.rows)-cut < followingRowCount && !l.isLast:
@@ -218,8 +226,8 @@ func (l *anchorLocator) isUnmoved(index int) bool {
 	switch {
 	case l.successor.isKnown() && (cut < len(l.rows) || l.isLast):
 		return l.precedesSuccessor(cut)
-	case index == 0: // Rows that tie in the source's sort may have changed their order around it.
-		return l.rowCount == 1 || l.predecessor.find(l.rows[cut:min(cut+followingRowCount, len(l.rows))]) < 0
+	case index == 0:
+		return !l.precedesPredecessor(cut)
 	}
 	return l.followsPredecessors(index, predecessorRunLength)
 }
@@ -315,6 +323,7 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 	}
 	switch {
 	case !l.isLast && excess <= maxExcess:
+		l.hasRejectedAnchor = l.hasRejectedAnchor || hasAnchor
 		return l.needRows(len(l.rows)), nil
 	case !l.isWholeSearch:
 		return missed, nil
@@ -344,5 +353,9 @@ func (l *anchorLocator) accept(cut int) location {
 		}
 	}
 	l.wasReached = false
-	return location{cut: cut, firstEvidence: cut - 1, hasAnchor: true}
+	found := location{cut: cut, firstEvidence: cut - 1, hasAnchor: true}
+	if l.getShift(cut) != 0 && cut > 1 { // The result rests on the predecessor too.
+		found.firstEvidence--
+	}
+	return found
 }

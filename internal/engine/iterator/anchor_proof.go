@@ -19,6 +19,8 @@ type anchorProof struct {
 	startKey, lastKey Key
 	// hasPassedSuccessor and hasPassedCandidate describe the rows that a search has passed.
 	hasPassedSuccessor, hasPassedCandidate bool
+	// hasRejectedAnchor is true if it has found the anchor beside other rows, which its next windows may lack.
+	hasRejectedAnchor bool
 }
 
 // decodeAnchorProof returns the proof of stored, which has KindKeyless or only a key.
@@ -47,9 +49,12 @@ func (p *anchorProof) hasIDTrend() bool { return p.keptTrends&idTrends != 0 }
 func (p *anchorProof) codeSearch(codec *bitstream.Codec) {
 	codec.CodeBool(&p.hasPassedSuccessor)
 	codec.CodeBool(&p.hasPassedCandidate)
+	codec.CodeBool(&p.hasRejectedAnchor)
 }
 
-func (p *anchorProof) resetSearch() { p.hasPassedSuccessor, p.hasPassedCandidate = false, false }
+func (p *anchorProof) resetSearch() {
+	p.hasPassedSuccessor, p.hasPassedCandidate, p.hasRejectedAnchor = false, false, false
+}
 
 func (p *anchorProof) passRows(passed *window) {
 	p.hasPassedSuccessor = p.hasPassedSuccessor || p.isSuccessorAmong(passed.rows, passed.expectedCut)

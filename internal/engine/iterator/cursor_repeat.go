@@ -188,8 +188,9 @@ func (r *cursorReader) learnSuccessor(batch *Batch, resumer *cursorResumer) (*Ba
 		}
 		rows, cut, anchor := read.reply.Rows, int(hint.skip), &resumer.rows[rowCount-1]
 		switch {
-		case cut >= len(rows), findHash(rows, anchor.Hash) != cut-1: // A shift or a loop may have put another row there.
-		case cut == 0 && (findHash(resumer.rows, rows[0].Hash) >= 0 || detector.rateJoin(rows, false) >= joinNeedsRows):
+		// A shift, a loop or another order of ties may have put a consumed row there.
+		case cut >= len(rows), findHash(rows, anchor.Hash) != cut-1, findHash(resumer.buffer.rows, rows[cut].Hash) >= 0:
+		case cut == 0 && detector.rateJoin(rows, false) >= joinNeedsRows:
 		default:
 			resumer.following = slices.Clone(rows[cut : cut+1])
 			r.proof = resumer.getProof(batch.RowCount).clone()

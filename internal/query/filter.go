@@ -189,6 +189,13 @@ func (p *Predicate) ReadsUnparsedValues() bool {
 
 // ListFields returns the sorted names of the fields that f reads.
 func (f Filter) ListFields() []string {
+	if f.isLarge() {
+		return slices.Clone(Memoize(f, "fields", f.sortFields))
+	}
+	return f.sortFields()
+}
+
+func (f Filter) sortFields() []string {
 	names := f.appendFields(nil)
 	slices.Sort(names)
 	return names

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
+	"github.com/fedsearch/fedsearch/internal/content/microsoft"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -46,9 +47,10 @@ type document struct {
 	content      []byte
 	originalPath string
 	lacksNative  bool
-	// message is set if content is a message, and fields if the document is a row.
-	message *email.Part
-	fields  *record.Record
+	// message is set if content is a MIME message, extracted if it is one of Outlook, and fields if the document is a row.
+	message   *email.Part
+	extracted *extract.Result
+	fields    *record.Record
 	// parentOffset is the index in the family of the message to which the document is attached.
 	parentOffset  int
 	valueByColumn map[string]string
@@ -58,7 +60,7 @@ type document struct {
 }
 
 // listDocuments returns the row of current, and then its attachments, each followed by its own.
-func (p *producer) listDocuments(current *family) ([]*document, error) {
+func (p *producer) listDocuments(ctx context.Context, current *family) ([]*document, error) {
 	decoder := new(jsonLineDecoder)
 	if _, err := decoder.decode(current.rowText); err != nil {
 		return nil, err
@@ -74,7 +76,7 @@ func (p *producer) listDocuments(current *family) ([]*document, error) {
 			return nil, err
 		}
 	}
-	return appendFamily(nil, root, 0), nil
+	return appendFamily(ctx, nil, root, 0)
 }
 
 func (p *producer) loadOriginal(root *document, original *File) (err error) {
@@ -119,35 +121,59 @@ func (d *document) getExtension() string {
 
 func (d *document) isMessage() bool { return d.getExtension() == ".eml" }
 
-func appendFamily(documents []*document, added *document, depth int) []*document {
+func appendFamily(ctx context.Context, documents []*document, added *document, depth int) (_ []*document, err error) {
 	offset := len(documents)
 	documents = append(documents, added)
-	if added.content == nil || !added.isMessage() || depth == maxFamilyDepth {
-		return documents
+	if added.content == nil || depth == maxFamilyDepth {
+		return documents, nil
 	}
-	message := email.Parse(added.content)
-	if len(message.Header) == 0 {
-		return documents
-	}
-	added.setMessage(message)
-	files, isComplete := message.ListAttachedFiles()
-	if !isComplete {
-		added.exceptions = append(added.exceptions, extract.ReasonTooManyParts.FormatPart("attachments"))
-	}
-	for _, file := range files {
+	files, err := added.readMessage(ctx)
+	for index := 0; index < len(files) && err == nil; index++ {
+		file := files[index]
 		attachment := &document{name: file.Name, mediaType: file.MediaType, content: file.Content, parentOffset: offset}
 		added.attachmentNames = append(added.attachmentNames, cmp.Or(file.Name, file.MediaType))
 		if attachment.content == nil {
 			attachment.content = []byte{}
 		}
-		documents = appendFamily(documents, attachment, depth+1)
+		documents, err = appendFamily(ctx, documents, attachment, depth+1)
 	}
-	return documents
+	return documents, err
 }
 
-// setMessage takes the columns from the header, which is whole, where the row may have been cut or is that of a file.
-func (d *document) setMessage(message *email.Part) {
+// readMessage returns the attachments of the document if it is a message.
+func (d *document) readMessage(ctx context.Context) (files []email.AttachedFile, _ error) {
+	if microsoft.IsTNEF(d.content) || d.getExtension() == ".msg" && microsoft.IsCompoundFile(d.content) {
+		item, err := extract.ReadOutlookItem(ctx, d.getFile())
+		if d.extracted = &item.Result; item.Message != nil {
+			d.readHeader(item.Message)
+		}
+		for _, file := range item.Files {
+			files = append(files, email.AttachedFile{Name: file.Name, Content: file.Content})
+		}
+		return files, err
+	}
+	if !d.isMessage() {
+		return nil, nil
+	}
+	message := email.Parse(d.content)
+	if len(message.Header) == 0 {
+		return nil, nil
+	}
 	d.message = message
+	d.readHeader(message)
+	files, isComplete := message.ListAttachedFiles()
+	if !isComplete {
+		d.exceptions = append(d.exceptions, extract.ReasonTooManyParts.FormatPart("attachments"))
+	}
+	return files, nil
+}
+
+func (d *document) getFile() extract.File {
+	return extract.File{Name: cmp.Or(d.name, "attachment"+d.getExtension()), MediaType: d.mediaType, Content: d.content}
+}
+
+// readHeader takes the columns from the header, which is whole, where the row may have been cut or is that of a file.
+func (d *document) readHeader(message *email.Part) {
 	if d.valueByColumn == nil {
 		d.valueByColumn = map[string]string{}
 	}
@@ -168,7 +194,7 @@ func (d *document) extractText(ctx context.Context) (string, error) {
 	switch {
 	case d.message != nil:
 		return d.extractMessageText()
-	case d.fields == nil:
+	case d.fields == nil || d.extracted != nil:
 		return d.extractFileText(ctx)
 	case d.content != nil && d.getExtension() != ".json" && d.originalPath != "":
 		text, err := d.extractFileText(ctx)
@@ -205,9 +231,12 @@ func (d *document) extractMessageText() (string, error) {
 	return strings.Join(texts, "\n\n") + "\n", err
 }
 
-func (d *document) extractFileText(ctx context.Context) (string, error) {
-	name := cmp.Or(d.name, "attachment"+d.getExtension())
-	result, err := extract.New(nil).ReadFile(ctx, extract.File{Name: name, MediaType: d.mediaType, Content: d.content})
+func (d *document) extractFileText(ctx context.Context) (_ string, err error) {
+	name, result := d.getFile().Name, d.extracted
+	if result == nil {
+		result = new(extract.Result)
+		*result, err = extract.New(nil).ReadFile(ctx, d.getFile())
+	}
 	d.exceptions = slices.Concat(d.exceptions, result.UnsearchableParts)
 	var text strings.Builder
 	for _, part := range result.Texts {

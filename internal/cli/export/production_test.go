@@ -172,3 +172,22 @@ func TestProductionRefusesWhatItWouldDamage(t *testing.T) {
 		assert.Equal(t, files, f.readFiles(), message)
 	}
 }
+
+func TestProductionSeparatesTheAttachmentsOfOutlookMessages(t *testing.T) {
+	t.Parallel()
+	message := filesample.Properties{0x0037001f: "fee", 0x1000001f: "outlook body"}
+	attachment := filesample.Properties{0x3707001f: "notes.txt", 0x37010102: "zebra"}
+	f := newProductionFixture(t, 1, map[string]string{"0": formatMultipart("outer", "a", "\r\nbody",
+		formatAttachment("fee.msg", filesample.BuildMSG(message, attachment)), formatAttachment("winmail.dat", filesample.BuildTNEF(message, attachment)))})
+	f.runExport()
+	documents := f.readDocuments()
+	require.Len(t, documents, 5)
+	for _, index := range []int{1, 3} {
+		parent, child := documents[index], documents[index+1]
+		assert.Equal(t, "fee", parent["SUBJECT"])
+		assert.Contains(t, parent["TEXT"], "outlook body")
+		assert.NotContains(t, parent["TEXT"], "zebra")
+		assert.Equal(t, []string{"notes.txt", "zebra", parent["BEGDOC"], documents[0]["BEGDOC"]},
+			[]string{child["FILENAME"], child["NATIVE"], child["PARENTDOC"], child["BEGATTACH"]})
+	}
+}

@@ -107,7 +107,7 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family) error 
 		ownStart, nextStart := start, make(chan int64, 1)
 		start = nextStart
 		workers.Go(func() error {
-			documents, err := p.listDocuments(current)
+			documents, err := p.listDocuments(ctx, current)
 			if err != nil {
 				return fmt.Errorf("row %d: %w", current.item.RowNumber, err)
 			}

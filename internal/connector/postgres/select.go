@@ -107,6 +107,7 @@ func (t *table) newPageQuery(request source.PageRequest) *pageQuery {
 
 // buildPageStatement selects the rows after a key.
 func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest, after *keyset.Key) statement {
+	request.Filter = indexes.selectFilter(t, request)
 	q := t.newPageQuery(request)
 	s, id := &q.statement, "t."+t.id.quoteName()
 	switch {

@@ -84,6 +84,8 @@ type Extractor struct {
 	Memory *Memory
 	// MaxFileMemoryBytes, unless 0, bounds the content, the working memory and the text of one file together.
 	MaxFileMemoryBytes int
+	// outlookItem is set by ReadOutlookItem.
+	outlookItem *OutlookItem
 
 	// missingBytes is the part of MaxFileMemoryBytes that this node lacks. A file that needs any of it fails with newShortageError.
 	missingBytes     int

@@ -125,7 +125,8 @@ func (n *normalizer) splitWords(text []byte) []byte {
 		words, previous = appendCharacter(words, text[:length], properties.class, previous)
 		text = text[length:]
 	}
-	n.words, _ = appendCharacter(words, nil, classSeparator, previous)
+	words, _ = appendCharacter(words, nil, classSeparator, previous)
+	n.words = slices.Grow(words, headBytes) // markHits pads the result.
 	return n.words
 }
 

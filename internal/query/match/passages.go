@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
@@ -26,11 +27,9 @@ const (
 
 // PassageFinder finds, in texts of any length, short passages that satisfy the predicates of a filter on one field.
 type PassageFinder struct {
-	field      string
-	predicates []query.Filter
-	// matcher is compiled on first use. Its root has one operand for each predicate.
-	matcher          *Matcher
-	spannedWordCount int
+	*fieldPredicates
+	// matcher is set on first use. Its root has one operand for each predicate.
+	matcher *Matcher
 	// isFound is indexed like predicates.
 	isFound  []bool
 	passages []reading.Text
@@ -41,8 +40,51 @@ type PassageFinder struct {
 
 // NewPassageFinder seeks the predicates under NOT only with includesNegated.
 func NewPassageFinder(field string, filter query.Filter, includesNegated bool) *PassageFinder {
-	predicates := appendPredicates(nil, filter, field, includesNegated)
-	return &PassageFinder{field: field, predicates: predicates, isFound: make([]bool, len(predicates))}
+	selected := selectPredicates(field, filter, includesNegated)
+	return &PassageFinder{fieldPredicates: selected, isFound: make([]bool, len(selected.predicates))}
+}
+
+// fieldPredicates holds the predicates of a filter on one field. The rows of a request share it.
+type fieldPredicates struct {
+	field      string
+	predicates []query.Filter
+	// regexIndexes lists the predicates that are a query.OpRegex.
+	regexIndexes []int
+
+	compileOnce sync.Once
+	// plainMatcher is markupMatcher without the rendering of markup.
+	markupMatcher, plainMatcher *Matcher
+	spannedWordCount            int
+}
+
+func selectPredicates(field string, filter query.Filter, includesNegated bool) *fieldPredicates {
+	type key struct {
+		field           string
+		includesNegated bool
+	}
+	return query.Memoize(filter, key{field, includesNegated}, func() *fieldPredicates {
+		selected := &fieldPredicates{field: field, predicates: appendPredicates(nil, filter, field, includesNegated)}
+		for index, leaf := range selected.predicates {
+			if leaf.Predicate.Operator == query.OpRegex {
+				selected.regexIndexes = append(selected.regexIndexes, index)
+			}
+		}
+		return selected
+	})
+}
+
+func (p *fieldPredicates) compile() *fieldPredicates {
+	p.compileOnce.Do(func() {
+		p.markupMatcher = compileEach(p.predicates)
+		if p.plainMatcher = p.markupMatcher; p.markupMatcher.markupFields != nil {
+			p.plainMatcher = compileEach(p.predicates)
+			p.plainMatcher.markupFields = nil
+		}
+		for _, leaf := range p.predicates {
+			p.spannedWordCount = max(p.spannedWordCount, countSpannedWords(leaf.Predicate))
+		}
+	})
+	return p
 }
 
 func appendPredicates(predicates []query.Filter, filter query.Filter, field string, includesNegated bool) []query.Filter {
@@ -64,8 +106,10 @@ func appendPredicates(predicates []query.Filter, filter query.Filter, field stri
 // HasMatch reports whether any reading of text satisfies a predicate. findAlternatives is that of Readings.AddTexts.
 func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string) []reading.Alternative) bool {
 	f.alternativeCount, f.exceedsLimit = 0, false
-	if slices.ContainsFunc(f.predicates, func(leaf query.Filter) bool { return findRegexMatch(leaf.Predicate, text.Value) != nil }) {
-		return true
+	for _, index := range f.regexIndexes {
+		if findRegexMatch(f.predicates[index].Predicate, text.Value) != nil {
+			return true
+		}
 	}
 	for window := range f.splitWindows(text, findAlternatives) {
 		if slices.Max(f.evaluatePredicates(window)) != truthFalse {
@@ -104,7 +148,7 @@ func (f *PassageFinder) addPossiblePassages(text reading.Text, findAlternatives 
 	for window := range f.splitWindows(text, findAlternatives) {
 		if len(window.Alternatives) > 0 {
 			// No markup is rendered in a passage of Readings, so it must have its match without that.
-			f.getMatcher().markupFields = nil
+			f.matcher = f.compile().plainMatcher
 			f.addPassages(window, truthUnknown, possiblePassageBytes)
 		}
 	}
@@ -158,7 +202,7 @@ func findNextBoundary(text string, start, byteCount int) int {
 
 func (f *PassageFinder) getMatcher() *Matcher {
 	if f.matcher == nil {
-		f.matcher = compileEach(f.predicates)
+		f.matcher = f.compile().markupMatcher
 	}
 	return f.matcher
 }
@@ -218,15 +262,10 @@ func mergeAlternatives(first, second []reading.Alternative) []reading.Alternativ
 
 // findOverlap returns an offset in window before which no match starts that continues past exit.
 func (f *PassageFinder) findOverlap(window reading.Text, exit int) int {
-	if f.spannedWordCount == 0 {
-		for _, leaf := range f.predicates {
-			f.spannedWordCount = max(f.spannedWordCount, countSpannedWords(leaf.Predicate))
-		}
-	}
 	// Even one word needs an overlap: in a script without spaces, a window ends inside a word.
 	for overlapBytes := PassageBytes; overlapBytes < exit; overlapBytes *= 2 {
 		start := FindWordBoundary(window.Value, exit-overlapBytes)
-		if countFewestWords(window, start, exit) > f.spannedWordCount {
+		if countFewestWords(window, start, exit) > f.compile().spannedWordCount {
 			return start
 		}
 	}

@@ -238,20 +238,17 @@ func (n *regexNode) matchesNormalized(text []byte, state *evaluation) bool {
 	return !bytes.Equal(normalized, text) && n.regex.findMatch(normalized, &state.scratch) != nil
 }
 
-// findRegexMatch returns the bounds of a match in text if predicate is a query.OpRegex, or nil.
+// findRegexMatch returns the bounds of a match in text of predicate, a query.OpRegex, or nil.
 func findRegexMatch(predicate *query.Predicate, text string) []int {
-	if predicate.Operator != query.OpRegex {
-		return nil
-	}
 	return getRegex(predicate.Value).findMatch([]byte(text), new([]byte))
 }
 
 // listRegexPassages is ListPassages for the certain matches of expressions. It reads each value whole, since a match has no
 // greatest length, and since ^ and $ would match at the ends of a window.
 func (f *PassageFinder) listRegexPassages(values []string, mayCut bool) (passages []string) {
-	for index, leaf := range f.predicates {
+	for _, index := range f.regexIndexes {
 		for _, value := range values {
-			bounds := findRegexMatch(leaf.Predicate, value)
+			bounds := findRegexMatch(f.predicates[index].Predicate, value)
 			if bounds == nil {
 				continue
 			}

@@ -19,11 +19,11 @@ func hasAnchor(predicate *query.Predicate) bool {
 
 // AddAbsentPatterns records the expressions of filter with ^ or $ that none of values, the whole texts of field, matches.
 func (r *Readings) AddAbsentPatterns(field string, values []string, filter query.Filter) {
-	if predicate := filter.Predicate; filter.Kind == query.KindPredicate && predicate.Field == field && hasAnchor(predicate) &&
-		!slices.ContainsFunc(values, func(value string) bool { return findRegexMatch(predicate, value) != nil }) {
-		r.Add(Readings{field: {AbsentPatterns: []string{predicate.Value}}})
-	}
-	for _, child := range filter.Children {
-		r.AddAbsentPatterns(field, values, child)
+	selected := selectPredicates(field, filter, true)
+	for _, index := range selected.regexIndexes {
+		predicate := selected.predicates[index].Predicate
+		if hasAnchor(predicate) && !slices.ContainsFunc(values, func(value string) bool { return findRegexMatch(predicate, value) != nil }) {
+			r.Add(Readings{field: {AbsentPatterns: []string{predicate.Value}}})
+		}
 	}
 }

@@ -38,7 +38,7 @@ type textField struct {
 	signatures []uint64
 	// heads is a Bloom filter of the needles' first bytes, as many as headMask selects.
 	heads    []uint64
-	headMask uint32
+	headMask uint64
 
 	// trie is built for the first row that has readings.
 	trieOnce sync.Once
@@ -120,25 +120,27 @@ func (f *textField) buildIndexes() {
 			current.signatureUnion |= signature
 		}
 	}
-	headLength := 4
+	headLength := headBytes
 	for _, current := range f.needles {
 		headLength = min(headLength, len(current.text))
 	}
-	f.heads = make([]uint64, 8+len(f.needles))
+	f.heads = make([]uint64, 8+4*len(f.needles))
 	f.headMask = 1<<(8*headLength) - 1
 	for _, current := range f.needles {
-		var head [4]byte
+		var head [headBytes]byte
 		copy(head[:], current.text)
-		hash := f.hashHead(head[:])
+		hash := hashHead(head[:], f.headMask, len(f.heads))
 		f.heads[hash/64] |= 1 << (hash % 64)
 	}
 	f.needles.buildIndex()
 }
 
-// hashHead returns the index of a bit of heads.
-func (f *textField) hashHead(text []byte) uint64 {
-	hash := (binary.LittleEndian.Uint32(text) & f.headMask) * (hashMultiplier >> 32)
-	return uint64(hash) * uint64(64*len(f.heads)) >> 32
+// headBytes is the greatest length of the head of a needle.
+const headBytes = 8
+
+// hashHead returns the index of a bit of textField.heads, which has wordCount elements.
+func hashHead(text []byte, mask uint64, wordCount int) uint64 {
+	return ((binary.LittleEndian.Uint64(text) & mask) * hashMultiplier >> 32) * uint64(64*wordCount) >> 32
 }
 
 func (n *textNode) evaluate(state *evaluation) truthValue {
@@ -190,10 +192,10 @@ func (f *textField) markText(hits *hitSet, text []byte, buffers *normalizer) {
 
 // markHits adds each needle that occurs in words to set.
 func (f *textField) markHits(set *hitSet, words []byte) {
-	hits := set.hits
-	// The padding lets hashHead read four bytes at every index. No needle contains a zero byte.
-	for words = append(words, 0, 0, 0); len(words) >= 4; words = words[1:] {
-		if hash := f.hashHead(words); f.heads[hash/64]>>(hash%64)&1 == 0 {
+	hits, heads, mask := set.hits, f.heads, f.headMask
+	// The padding lets hashHead read headBytes at every index. No needle contains a zero byte.
+	for words = append(words, make([]byte, headBytes-1)...); len(words) >= headBytes; words = words[1:] {
+		if hash := hashHead(words, mask, len(heads)); heads[hash/64]>>(hash%64)&1 == 0 {
 			continue
 		}
 		for index := f.needles.findLongestPrefix(words); index >= 0 && !hits[f.needles[index].id]; index = f.needles[index].parent {

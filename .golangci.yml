@@ -71,14 +71,13 @@ linters:
             - github.com/fedsearch/fedsearch/internal/query
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal
-        # The merge, the verifier and their positions have no I/O, concurrency or randomness. Of package source they use only types.
+        # The merge has no I/O, concurrency or randomness. Of package source it uses only types.
         merge:
           list-mode: lax
-          files: ["**/internal/engine/{merge,position,verify,unordered}/**", "!$test"]
+          files: ["**/internal/engine/merge/**", "!$test"]
           allow:
             - github.com/fedsearch/fedsearch/internal/base/
-            - github.com/fedsearch/fedsearch/internal/engine/position$
-            - github.com/fedsearch/fedsearch/internal/engine/verify$
+            - github.com/fedsearch/fedsearch/internal/engine/iterator$
             - github.com/fedsearch/fedsearch/internal/record$
             - github.com/fedsearch/fedsearch/internal/source$
           deny:
@@ -94,7 +93,7 @@ linters:
           list-mode: lax
           files: ["**/internal/engine/iterator/**", "!$test"]
           deny:
-            - pkg: github.com/fedsearch/fedsearch/internal/engine/scan
+            - pkg: github.com/fedsearch/fedsearch/internal/engine/stream
             - pkg: github.com/fedsearch/fedsearch/internal/scheduler
             - pkg: context
             - pkg: io
@@ -102,11 +101,10 @@ linters:
             - pkg: net
             - pkg: os
             - pkg: sync
-            - pkg: time
         # The row order must not depend on a clock.
         merge-clock:
           list-mode: lax
-          files: ["**/internal/engine/{merge,verify,unordered}/**", "!$test"]
+          files: ["**/internal/engine/{merge,iterator}/**", "!**/iterator/key.go", "!$test"]
           deny:
             - pkg: time
         # Connectors and the layers that they use know nothing of their callers.

@@ -28,6 +28,7 @@ func newSeekableScenario(t *testing.T, seed uint64) *scenario {
 		capabilities := &each.capabilities
 		if len(capabilities.Schema) == 2 {
 			each.setTimePushdown(query.PushdownExact)
+			capabilities.NullKeys = source.NullKeysFirst
 		}
 		// Like PostgreSQL, a keyset source may order its ties in a way that only it knows.
 		if isKeyset := capabilities.CursorType == source.CursorKeyset && !capabilities.OpaqueRowCursors; isKeyset {

@@ -253,7 +253,9 @@ func (p *mixedProof) locate(rows *window) (location, error) {
 		return missed, newLeadBackError()
 	}
 	completed, runStart := p.completeWindow(rows)
-	if index := p.keyed.findAnchor(rows.rows[:runStart]); p.trailCount > 0 && index >= 0 && int64(index+1) == rows.expectedCut {
+	// If a key precedes the anchor in the window, the keys do not decrease, and the anchor has only moved among ties.
+	index := p.keyed.findAnchor(rows.rows[:runStart])
+	if p.trailCount > 0 && index >= 0 && int64(index+1) == rows.expectedCut && !slices.ContainsFunc(rows.rows[:index], hasKey) {
 		return missed, newLeadBackError() // A smaller key follows the anchor, which has none.
 	}
 	p.selectRules(slices.ContainsFunc(rows.rows, lacksKey))

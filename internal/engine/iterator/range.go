@@ -49,8 +49,6 @@ type keyRange struct {
 	// isJoined is false for a parallel range until a batch of it has had a row. Until then the stream stands at its last
 	// row, and not at the start of this range, so that a row that arrives between the two is still ahead of it.
 	isJoined bool
-	// isOptional is true if the range ends at a Demand.Horizon.
-	isOptional bool
 
 	needed need
 	// read is the first that the reader has planned. lastRead has given lastRows, the last reply with matches.

@@ -35,9 +35,7 @@ func (r *RangeIterator) TakeBatch() (*Batch, error) {
 	case endsRanges:
 		r.passEndOfRanges(head, &next)
 	case next.IsLast:
-		if next.IsLast, r.ranges = false, r.ranges[1:]; head.isOptional {
-			next.LowerBound = maxKey(next.LowerBound, head.bound)
-		}
+		next.IsLast, r.ranges = false, r.ranges[1:]
 	}
 	r.progress.LowerBound, r.progress.HasEnded = next.LowerBound, next.IsLast
 	return next.Batch, r.leaveFormerLead(next.Batch)
@@ -78,7 +76,7 @@ func (r *RangeIterator) joinBatch(head *keyRange, next *rangeBatch) {
 	case next.RowCount > 0:
 		r.position, head.isJoined, next.Resumer = next.end, true, joinedResumer{next.Resumer}
 	default:
-		r.position.streamState = next.end.streamState
+		r.position.streamState, next.LowerBound = next.end.streamState, FirstKey
 		next.Resumer = Checkpoints{{Continuation: r.getContinuation()}}
 	}
 	next.LowerBound = maxKey(next.LowerBound, r.progress.LowerBound)

@@ -3,6 +3,8 @@ package iterator
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -97,7 +99,8 @@ func (r *RangeIterator) needsTailStartCheck(due *keyRange, reply *Reply) bool {
 // checkTailStart looks for a row with a key after reply, whose read is then repeated. Arrivals also explain such a row,
 // unless that read gives the same rows again.
 func (r *RangeIterator) checkTailStart(due *keyRange, reply *Reply) {
-	checks, digest, lastKey := &r.checks, addRowsToDigest(1, reply.Rows), due.getProof().key
+	checks, lastKey := &r.checks, due.getProof().key
+	digest := addRowsToDigest(uint32(xxh3.HashString(due.read.Cursor.Value)), reply.Rows)
 	for index := range reply.Rows {
 		lastKey = maxKey(lastKey, reply.Rows[index].Key)
 	}

@@ -64,7 +64,7 @@ func (k *keyRange) addDebt(debt float64, batch *Batch) float64 {
 	fill := 1.0 // A reader that follows the cursors gets a short reply too.
 	if batch.RowCount == 0 {
 		fill = 0
-	} else if batch.IsLast && !k.isOptional {
+	} else if batch.IsLast {
 		fill = float64(batch.RowCount) / float64(k.getCapacity())
 	}
 	return min(max(debt+1-float64(requestsPerFullReply*fill), -maxCredit), maxSplitDebt)
@@ -126,10 +126,11 @@ func countOpeningReads(rowCount, capacity int64) int {
 
 // planRound starts to read the next batch of every range that demand reaches. No range is due, and the first has no batch.
 func (r *RangeIterator) planRound(demand *Demand) {
-	head, missingRows := r.ranges[0], r.progress.CountMissingRows(demand)
+	// The start may lie beyond the horizon, which the driver learns only from a batch.
+	head, missingRows := r.ranges[0], max(r.progress.CountMissingRows(demand), 1)
 	r.splitter.demandedRowCount = r.progress.RowCount + missingRows
 	splitRows := missingRows + min(head.getProof().tieCount, head.reader.hint.skip) - r.rules.maxLimit
-	if (len(r.ranges) == 1 || head.isOptional) && (splitRows <= 0 || !r.canSplit(head)) {
+	if len(r.ranges) == 1 && (splitRows <= 0 || !r.canSplit(head)) {
 		r.planSingleRange(head, demand, missingRows)
 		return
 	}
@@ -145,9 +146,8 @@ func (r *RangeIterator) planRound(demand *Demand) {
 
 func (r *RangeIterator) planSingleRange(head *keyRange, demand *Demand, missingRows int64) {
 	rules, position := r.rules, head.getProof()
-	r.applyHorizon(head, demand.Horizon, missingRows)
 	// Only a consumed batch stores the result of the probe, so a speculative read would repeat it on every page.
-	if demand.ExpectedRowCount > 0 && !demand.IsEndUnlikely && !rules.HasTightQuota && head.bound == FirstKey {
+	if demand.ExpectedRowCount > 0 && !demand.IsEndUnlikely && !rules.HasTightQuota {
 		r.probeTailEarly()
 	}
 	switch {
@@ -164,21 +164,6 @@ func (r *RangeIterator) planSingleRange(head *keyRange, demand *Demand, missingR
 		canReadAhead: rules.CursorType == source.CursorOffset || !position.canReopen(),
 	}
 	r.due = append(r.due, head)
-}
-
-// applyHorizon ends head, the only range that is read, directly after horizon if the source can then send fewer rows.
-// Such a range shows neither the next key nor the end of the stream, so a debt keeps the next range open.
-func (r *RangeIterator) applyHorizon(head *keyRange, horizon Key, missingRows int64) {
-	rules, position := r.rules, head.getProof()
-	if !horizon.HasValue() || len(r.ranges) > 1 || rules.IsFiltered || missingRows > rules.maxLimit || r.splitter.debt >= 1 {
-		return
-	}
-	bound := horizon.GetSuccessor()
-	canBound := rules.PushesRangeEnd && rules.hasLiteral(bound) && !r.splitter.isDisabled && !head.hasCursor()
-	if canBound && position.canReopen() && position.key.HasValue() && position.key.Compare(bound) < 0 {
-		head.bound, head.isOptional = bound, true
-		r.ranges = append(r.ranges, r.newParallelRange(bound, FirstKey))
-	}
 }
 
 // canSplit reports whether the rest of a range can be divided.
@@ -250,7 +235,7 @@ func (p *round) addParts(whole *keyRange) {
 
 func (p *round) markDue(due *keyRange) {
 	capacity := p.stream.rules.maxLimit
-	due.needed, due.isOptional = need{missingRows: capacity, consumedRows: capacity}, false
+	due.needed = need{missingRows: capacity, consumedRows: capacity}
 	p.stream.due = append(p.stream.due, due)
 }
 

@@ -253,10 +253,11 @@ func (p *mixedProof) locate(rows *window) (location, error) {
 		return missed, newLeadBackError()
 	}
 	completed, runStart := p.completeWindow(rows)
-	// If a key precedes the anchor in the window, the keys do not decrease, and the anchor has only moved among ties.
-	index := p.keyed.findAnchor(rows.rows[:runStart])
-	if p.trailCount > 0 && index >= 0 && int64(index+1) == rows.expectedCut && !slices.ContainsFunc(rows.rows[:index], hasKey) {
-		return missed, newLeadBackError() // A smaller key follows the anchor, which has none.
+	// A smaller key after an anchor without one is no loop if the window shows the key before the anchor, or if no
+	// consumed tie has a key.
+	index, hasKeyedTie := p.keyed.findAnchor(rows.rows[:runStart]), p.trailCount > 0 && p.trailCount < p.keyed.tieCount
+	if hasKeyedTie && index >= 0 && int64(index+1) == rows.expectedCut && !slices.ContainsFunc(rows.rows[:index], hasKey) {
+		return missed, newLeadBackError()
 	}
 	p.selectRules(slices.ContainsFunc(rows.rows, lacksKey))
 	defer p.selectRules(false)

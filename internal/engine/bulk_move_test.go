@@ -18,7 +18,7 @@ func checkBulkMove(t *testing.T, changed *testSource, consumedCount, movedCount 
 	request, names := skipFirstPage(t, node, "*", consumedCount), changed.listRowNames()
 	changed.moveRows(0, movedCount, len(names)-1)
 	changed.update(func() { changed.generation += expiryCount })
-	requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, request), names[:consumedCount]...)
+	requireEachRowOnceOrRestart(t, node, request, changed, names[consumedCount:], names[:consumedCount]...)
 }
 
 func TestMoveOfAllConsumedRowsWithTheSuccessorHidesNoRow(t *testing.T) {

@@ -85,11 +85,7 @@ func TestEditedRowsThatMoveHideNoRow(t *testing.T) {
 			expected := requireWalk(t, node, bookmark)
 			bookmarkRows := edited.listRowNames()[:rowCount]
 			edited.moveRows(rowCount-current.movedCount, rowCount, rowCount-1+current.distance)
-			if _, _, err := walkUntilError(t, node, bookmark); err != nil && current.cursorType == source.CursorOffset {
-				requireSourceFailure(t, err, edited.name, api.SourceChanged)
-				return
-			}
-			requireEachRowOnce(t, expected, requireRows(t, node, bookmark), bookmarkRows[:len(bookmarkRows)-current.movedCount]...)
+			requireEachRowOnceOrRestart(t, node, bookmark, edited, expected, bookmarkRows[:len(bookmarkRows)-current.movedCount]...)
 		})
 	}
 }

@@ -18,10 +18,10 @@ type changeStep struct {
 	changes  []live.Change
 }
 
-// checkDescendingWalk checks a walk of documents-11 of the preset live against the oracle, up to its end or its first error. It
-// returns the number of rows with may_repeat. That source is unordered and descending, so its new and edited rows precede all
+// checkDescendingWalk checks a walk of documents-11 of the preset live against the oracle. It restarts the source once
+// after source_changed, and returns the number of rows with may_repeat. That source is unordered and descending, so its new and edited rows precede all
 // others. Its cursors hide offsets.
-func checkDescendingWalk(t *testing.T, queryText string, steps ...changeStep) (markedCount int, _ error) {
+func checkDescendingWalk(t *testing.T, queryText string, steps ...changeStep) (markedCount int, isRestarted bool) {
 	t.Helper()
 	resolved, err := (&federation.Spec{Preset: federation.PresetLive}).Resolve()
 	require.NoError(t, err)
@@ -42,9 +42,12 @@ func checkDescendingWalk(t *testing.T, queryText string, steps ...changeStep) (m
 		request := compiled.BuildRequest(pageToken)
 		request.PageSize = &step.pageSize
 		page, err := search(t, node, *request)
-		if err != nil {
-			return markedCount, err
+		if err != nil && !isRestarted {
+			requireSourceFailure(t, err, connector.Name, api.SourceChanged)
+			isRestarted, request.RestartSources = true, []string{connector.Name}
+			page, err = search(t, node, *request)
 		}
+		require.NoError(t, err)
 		version := checker.GetVersion()
 		next, violation := compiled.CheckReply(state, request, newOracleReply(page, version, version))
 		require.Nil(t, violation)
@@ -55,42 +58,39 @@ func checkDescendingWalk(t *testing.T, queryText string, steps ...changeStep) (m
 			require.NoError(t, connector.ApplyChanges(change))
 		}
 	}
-	return markedCount, nil
+	return markedCount, isRestarted
 }
 
 // Matches 65 and 125 have the same 16 low hash bits. The deletion detaches the anchor from its history, so the last shift starts a replay.
 func TestHashCollisionWithASuccessorThatFollowsItsAnchorIsIgnored(t *testing.T) {
-	markedCount, err := checkDescendingWalk(t, "custodian:bob",
+	markedCount, isRestarted := checkDescendingWalk(t, "custodian:bob",
 		changeStep{pageSize: 104}, changeStep{pageSize: 9},
 		changeStep{1, []live.Change{{Kind: live.Arrival, Count: 300}, {Kind: live.Deletion, Offset: 2260, Count: 30}}},
 		changeStep{10, []live.Change{{Kind: live.Edit, Offset: 1467, Count: 50}}})
-	require.NoError(t, err)
+	require.False(t, isRestarted)
 	require.Less(t, markedCount, 100)
 }
 
 // The arrivals put the anchor 600 rows beyond the index at which a replay expects it.
 func TestRepeatsAfterAnEditedSuccessorAreMarkedDespiteEarlierArrivals(t *testing.T) {
-	_, err := checkDescendingWalk(t, "*",
+	checkDescendingWalk(t, "*",
 		changeStep{100, []live.Change{{Kind: live.Arrival, Count: 300}}},
 		changeStep{10, []live.Change{{Kind: live.Arrival, Count: 300}}}, changeStep{pageSize: 10},
 		changeStep{10, []live.Change{{Kind: live.Edit, Offset: 2869, Count: 1}, {Kind: live.Arrival, Count: 10}}})
-	require.NoError(t, err)
 }
 
 // The first new row, which follows the edited ones, has the fingerprint of the row that followed them before the edit.
-func TestFingerprintCollisionAfterEditedPredecessorsContinuesNoIDTrend(t *testing.T) {
-	_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 409}, changeStep{pageSize: 6},
+func TestFingerprintCollisionAfterEditedPredecessorsHidesNoRow(t *testing.T) {
+	checkDescendingWalk(t, "*", changeStep{pageSize: 409}, changeStep{pageSize: 6},
 		changeStep{28, []live.Change{{Kind: live.Arrival, Count: 150}, {Kind: live.Edit, Offset: 2593, Count: 50}}})
-	requireSourceFailure(t, err, "documents-11", api.SourceChanged)
 }
 
 // checkEditAroundDeletedAnchor moves the rows on both sides of a deleted anchor before arrivalCount new rows. Up to the end of the
 // moved rows, the ids equal those after a deletion of all rows before them.
 func checkEditAroundDeletedAnchor(t *testing.T, arrivalCount int) {
 	t.Helper()
-	_, err := checkDescendingWalk(t, "*", changeStep{pageSize: 370},
+	checkDescendingWalk(t, "*", changeStep{pageSize: 370},
 		changeStep{10, []live.Change{{Kind: live.Deletion, Offset: 2605, Count: 30}, {Kind: live.Arrival, Count: arrivalCount}, {Kind: live.Edit, Offset: 2580, Count: 50}}})
-	require.NoError(t, err)
 }
 
 func TestEditAroundADeletedAnchorRepeatsNoRowUnmarked(t *testing.T) {
@@ -103,7 +103,6 @@ func TestRepeatsAfterMoreThanAThousandArrivalsAreMarked(t *testing.T) {
 
 // The second arrival puts the edited rows 10 rows beyond the index that they had.
 func TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked(t *testing.T) {
-	_, err := checkDescendingWalk(t, "*", changeStep{180, []live.Change{{Kind: live.Arrival, Count: 300}}}, changeStep{pageSize: 10},
+	checkDescendingWalk(t, "*", changeStep{180, []live.Change{{Kind: live.Arrival, Count: 300}}}, changeStep{pageSize: 10},
 		changeStep{10, []live.Change{{Kind: live.Edit, Offset: 2820, Count: 50}, {Kind: live.Arrival, Count: 140}}})
-	require.NoError(t, err)
 }

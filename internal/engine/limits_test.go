@@ -99,7 +99,7 @@ func skipFirstPage(t *testing.T, node *Engine, queryText string, rowCount int) a
 }
 
 // A filtered stream does not read the successor while the ids rise.
-func TestInsertionBeforeThePositionOfAnUnorderedSourceRepeatsMarkedRows(t *testing.T) {
+func TestInsertionBeforeThePositionOfAFilteredStreamHidesNoRow(t *testing.T) {
 	checkInsertionBeforePosition(t, false, residualQuery)
 }
 
@@ -111,28 +111,23 @@ func TestInsertionBeforeThePositionOfAnOrderlessSourceMarksNoRow(t *testing.T) {
 	checkInsertionBeforePosition(t, true, "*")
 }
 
-// checkInsertionBeforePosition gives the position each index of a reply. Rows repeat only if the successor is unknown.
+// checkInsertionBeforePosition gives the position each index of a reply. The source is refused only if the successor is unknown.
 func checkInsertionBeforePosition(t *testing.T, scramblesIDs bool, queryText string) {
 	readsSuccessor := scramblesIDs || queryText != residualQuery
 	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
 		runOnFakeClock(t, fmt.Sprintf("cursor type %d", cursorType), func(t *testing.T) {
-			hasMarkedRepeats := false
 			for consumedCount := 101; consumedCount < 123; consumedCount++ {
 				sources := newOrderlessSources(1, 200, cursorType)
 				node, changed := newTestEngine(t, sources), sources[0]
 				changed.hidesOffsets, changed.scramblesIDs = true, scramblesIDs
 				bookmark, names := skipFirstPage(t, node, queryText, consumedCount), changed.listRowNames()
 				changed.update(func() {
-					changed.rows = slices.Insert(changed.rows, consumedCount-2, testRow{key: changed.rows[consumedCount-3].key + 2})
+					changed.rows = slices.Insert(changed.rows, consumedCount-2, testRow{key: changed.rows[consumedCount-3].key + 2, isMatch: true})
 				})
-				rows, _, err := readUntilError(t, node, bookmark, changed.name)
-				require.NoError(t, err)
-				requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
-				marked := selectRows(rows, isMarked)
-				require.False(t, readsSuccessor && len(marked) > 0, "%d marked rows after %d consumed ones", len(marked), consumedCount)
-				hasMarkedRepeats = hasMarkedRepeats || slices.Contains(marked, names[consumedCount-2]) && slices.Contains(marked, names[consumedCount-1])
+				rows, isRestarted := requireEachRowOnceOrRestart(t, node, bookmark, changed, names[consumedCount:], names[:consumedCount]...)
+				require.False(t, readsSuccessor && isRestarted, "refused after %d consumed rows", consumedCount)
+				require.Empty(t, selectRows(rows, isMarked), "after %d consumed rows", consumedCount)
 			}
-			require.Equal(t, !readsSuccessor, hasMarkedRepeats)
 		})
 	}
 }
@@ -207,7 +202,7 @@ func checkMoveAmongRisingIDs(t *testing.T, queryText string) {
 			changed.hidesOffsets, changed.scramblesIDs = true, false
 			request, names := skipFirstPage(t, node, queryText, consumedCount), changed.listRowNames()
 			changed.moveRows(consumedCount-90, consumedCount, consumedCount+19)
-			requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, request), names[:consumedCount]...)
+			requireEachRowOnceOrRestart(t, node, request, changed, names[consumedCount:], names[:consumedCount]...)
 		}
 	}
 }
@@ -237,9 +232,7 @@ func requireNoRowIsPassed(t *testing.T, sources []*testSource, consumedCount, mo
 	node, changed := newTestEngine(t, sources), sources[0]
 	bookmark, names := bookmarkAfterTurns(t, node, consumedCount, len(sources)), changed.listRowNames()
 	changed.moveRows(consumedCount-movedCount, consumedCount, consumedCount+passedCount-1)
-	rows, _, err := readUntilError(t, node, bookmark, changed.name)
-	require.NoError(t, err)
-	requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
+	requireEachRowOnceOrRestart(t, node, bookmark, changed, names[consumedCount:], names[:consumedCount]...)
 }
 
 func TestCycleOfAnOrderlessSourceAmongSixtyRepeatsRowsUntilTheGuard(t *testing.T) {
@@ -428,10 +421,7 @@ func TestDeletionBeforeADirectCursorHidesNoRow(t *testing.T) {
 }
 
 // The replies equal those after a move of all consumed rows past the successor, which must then come.
-func TestEditedSuccessorFarBeforeThePositionIsDelivered(t *testing.T) { checkEditedSuccessor(t) }
-
-// checkEditedSuccessor moves the first unread row to the head, and returns the number of consumed rows that come again.
-func checkEditedSuccessor(t *testing.T) (repeatCount int) {
+func TestEditedSuccessorFarBeforeThePositionIsDelivered(t *testing.T) {
 	const consumedCount = 1501
 	sources := newOrderlessSources(2, 1600, source.CursorOpaque)
 	changed := sources[0]
@@ -441,9 +431,5 @@ func checkEditedSuccessor(t *testing.T) (repeatCount int) {
 	changed.update(func() {
 		changed.rows = slices.Concat(changed.rows[consumedCount:][:1], changed.rows[:consumedCount], changed.rows[consumedCount+1:])
 	})
-	rows := requireRows(t, node, bookmark)
-	requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
-	delivered := selectRows(rows, func(row api.Row) bool { return row.Source == changed.name })
-	require.Equal(t, slices.DeleteFunc(changed.listRowNames(), func(name string) bool { return !slices.Contains(delivered, name) }), delivered)
-	return len(delivered) - len(names[consumedCount:])
+	requireEachRowOnceOrRestart(t, node, bookmark, changed, names[consumedCount:], names[:consumedCount]...)
 }

@@ -33,13 +33,14 @@ func TestEditThatMovesRecentRowsAheadFailsNoExport(t *testing.T) {
 						}
 						return nil
 					}
-					var unmarkedNames []string
+					var delivered []string
 					require.NoError(t, newTestEngine(t, sources).Export(t.Context(), Caller{}, &api.SearchRequest{Query: "*"}, func(page *Page) error {
-						unmarkedNames = append(unmarkedNames, listRowNames(slices.DeleteFunc(slices.Clone(page.Rows), isMarked))...)
+						delivered = append(delivered, listRowNames(page.Rows)...)
 						return nil
 					}))
 					require.NotEqual(t, names, edited.listRowNames(), "no row was edited")
-					require.Equal(t, names, unmarkedNames)
+					require.Equal(t, names, delivered[:rowCount])
+					require.Subset(t, names[editIndex:editIndex+editCount], delivered[rowCount:], "only an edited row may come again")
 				})
 			}
 		}

@@ -43,7 +43,7 @@ func checkPermutationAroundPosition(t *testing.T, cursorKind string, consumedCou
 	node := newTestEngine(t, sources)
 	bookmark, names := bookmarkAfter(t, node, consumedCount), changed.listRowNames()
 	changed.permuteRows(consumedCount-3, permutation)
-	requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
+	requireEachRowOnceOrRestart(t, node, bookmark, changed, names[consumedCount:], names[:consumedCount]...)
 }
 
 // A fixed page ends after 44 rows.

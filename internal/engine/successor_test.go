@@ -10,7 +10,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func newDeepOrderlessSource(rowCount int) []*testSource {
@@ -99,8 +98,8 @@ func TestPageThatEndsBeforeAMovedRowIsNoLoop(t *testing.T) {
 	}
 }
 
-// The edit moves the first unread row to the head, so the consumed rows come again.
-func TestMarksAfterAMovedSuccessorEndAtTheAnchor(t *testing.T) {
+// The edit moves the first unread row to the head, which equals a move of all consumed rows past it.
+func TestSuccessorThatMovesToTheHeadIsDelivered(t *testing.T) {
 	const consumedCount = 200
 	for _, cursorType := range []source.CursorType{source.CursorOpaque, source.CursorOffset} {
 		for _, scramblesIDs := range []bool{false, true} {
@@ -112,9 +111,7 @@ func TestMarksAfterAMovedSuccessorEndAtTheAnchor(t *testing.T) {
 				changed.rows = slices.Concat(changed.rows[consumedCount:][:1], changed.rows[:consumedCount], changed.rows[consumedCount+1:])
 			})
 			bookmark.PageSize = new(70)
-			rows := requireRows(t, node, bookmark)
-			requireEachRowOnce(t, names[consumedCount:], rows, names[:consumedCount]...)
-			require.Equal(t, changed.listRowNames()[:consumedCount+1], selectRows(rows, isMarked))
+			requireEachRowOnceOrRestart(t, node, bookmark, changed, names[consumedCount:], names[:consumedCount]...)
 		}
 	}
 }
@@ -140,9 +137,12 @@ func checkSuccessorChange(t *testing.T, change anchorChange) {
 
 func TestCursorThatLeadsToTheAnchorSurvivesAChangedSuccessor(t *testing.T) {
 	runOnFakeClock(t, "move to the head", func(t *testing.T) {
-		checkSuccessorChange(t, func(rows []testRow, anchorIndex int) []testRow {
-			return slices.Concat([]testRow{{key: 1, id: rows[anchorIndex+1].key}}, rows[:anchorIndex+1], rows[anchorIndex+2:])
+		node, changed, request := newWalkWithKeyCursors(t, 300, 200)
+		names := changed.listRowNames()
+		changed.update(func() {
+			changed.rows = slices.Concat([]testRow{{key: 1, id: changed.rows[200].key}}, changed.rows[:200], changed.rows[201:])
 		})
+		requireEachRowOnceOrRestart(t, node, request, changed, names[201:], names[:200]...)
 	})
 	runOnFakeClock(t, "deletion with retention and an edited anchor", func(t *testing.T) {
 		checkSuccessorChange(t, func(rows []testRow, anchorIndex int) []testRow {
@@ -168,7 +168,7 @@ func TestDeletedSuccessorAfterManyArrivalsKeepsThePosition(t *testing.T) {
 }
 
 // Each change starts a replay, although the stored cursor still leads to the anchor.
-func TestChangeBesideTheAnchorAfterArrivalsKeepsThePosition(t *testing.T) {
+func TestChangeBesideTheAnchorAfterArrivalsHidesNoRow(t *testing.T) {
 	const consumedCount = 200
 	for name, change := range map[string]anchorChange{
 		"displaced successor": func(rows []testRow, anchorIndex int) []testRow {
@@ -192,7 +192,8 @@ func TestChangeBesideTheAnchorAfterArrivalsKeepsThePosition(t *testing.T) {
 				changed.update(func() { changed.rows = change(changed.rows, consumedCount-1) })
 				unread := slices.DeleteFunc(changed.listRowNames(), func(name string) bool { return slices.Contains(consumed, name) })
 				changed.update(func() { changed.rows = slices.Concat(newArrivals(arrivalCount), changed.rows) })
-				requireEachRowOnce(t, unread, requireRows(t, node, request), consumed...)
+				_, isRestarted := requireEachRowOnceOrRestart(t, node, request, changed, unread, consumed...)
+				require.False(t, isRestarted && name == "displaced successor")
 			})
 		}
 	}
@@ -226,32 +227,35 @@ func newWalkWithKeyCursors(t *testing.T, rowCount, consumedCount int) (*Engine, 
 	return node, sources[0], api.SearchRequest{PageToken: page.NextPageToken}
 }
 
-// The deletion moves the position back, and the insertions then use up the marks of the rows that come again.
-func TestInsertionsAmongRepeatedRowsLeaveNoneUnmarked(t *testing.T) {
-	checkInsertionsAmongRepeatedRows(t, newDeepOrderlessSource(200), 50)
-	t.Run("rising ids", func(t *testing.T) {
-		sources := newDeepOrderlessSource(200)
-		sources[0].scramblesIDs = false
-		rows := checkInsertionsAmongRepeatedRows(t, sources, 50)
-		require.Empty(t, selectRows(rows[len(rows)-90:], isMarked))
-	})
-	t.Run("rising times", func(t *testing.T) {
-		rows := checkInsertionsAmongRepeatedRows(t, newSourceWithRisingTimes(200), 50)
-		require.Empty(t, selectRows(rows[len(rows)-90:], isMarked))
-	})
-}
-
-func TestMarksEndAfterTheLastMarkedRowIsDeleted(t *testing.T) {
-	sources := newSourceWithRisingTimes(1300)
-	node, changed := newTestEngine(t, sources), sources[0]
-	bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
-	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
-	bookmark.PageSize = new(1)
-	bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
-	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 120) })
-	rows := requireRows(t, node, bookmark)
-	requireEachRowOnce(t, names[122:], rows, names[:100]...)
-	require.Empty(t, selectRows(rows[1020:], isMarked))
+// The source deletes the last two consumed rows, and then inserts or deletes rows around the position.
+func TestChangesAfterADeletionOfTheLastConsumedRowsHideNoRow(t *testing.T) {
+	insertRows := func(rows []testRow) []testRow {
+		for offset := range 50 {
+			rows = slices.Insert(rows, 97+offset, testRow{key: rows[96].key + 1 + offset, time: rows[96].time})
+		}
+		return rows
+	}
+	risingIDs := newDeepOrderlessSource(200)
+	risingIDs[0].scramblesIDs = false
+	for name, current := range map[string]struct {
+		sources     []*testSource
+		change      func(rows []testRow) []testRow
+		unreadIndex int
+	}{
+		"insertions":               {newDeepOrderlessSource(200), insertRows, 100},
+		"insertions, rising ids":   {risingIDs, insertRows, 100},
+		"insertions, rising times": {newSourceWithRisingTimes(200), insertRows, 100},
+		"deletions, rising times":  {newSourceWithRisingTimes(1300), func(rows []testRow) []testRow { return slices.Delete(rows, 98, 120) }, 122},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, changed := newTestEngine(t, current.sources), current.sources[0]
+			bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
+			changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
+			requireEachRowOnceOrRestart(t, node, bookmark, changed, names[100:], names[:100]...)
+			changed.update(func() { changed.rows = current.change(changed.rows) })
+			requireEachRowOnceOrRestart(t, node, bookmark, changed, names[current.unreadIndex:], names[:100]...)
+		})
+	}
 }
 
 func newSourceWithRisingTimes(rowCount int) []*testSource {
@@ -260,22 +264,6 @@ func newSourceWithRisingTimes(rowCount int) []*testSource {
 		sources[0].rows[index].time = baseTime.Add(time.Duration(index) * time.Second)
 	}
 	return sources
-}
-
-func checkInsertionsAmongRepeatedRows(t *testing.T, sources []*testSource, insertedCount int) []api.Row {
-	node, changed := newTestEngine(t, sources), sources[0]
-	bookmark, names := bookmarkAfter(t, node, 100), changed.listRowNames()
-	changed.update(func() { changed.rows = slices.Delete(changed.rows, 98, 100) })
-	bookmark.PageSize = new(1)
-	bookmark = api.SearchRequest{PageToken: requirePage(t, node, bookmark).NextPageToken, PageSize: new(50)}
-	for offset := range insertedCount {
-		changed.update(func() {
-			changed.rows = slices.Insert(changed.rows, 97+offset, testRow{key: changed.rows[96].key + 1 + offset, time: changed.rows[96].time})
-		})
-	}
-	rows := requireRows(t, node, bookmark)
-	requireEachRowOnce(t, names[100:], rows, names[:100]...)
-	return rows
 }
 
 // The anchor and its successor are deleted, so only the history shows the consumed rows after the insertion.
@@ -307,7 +295,7 @@ func checkInsertionBeforeDeletedRows(t *testing.T, insertionIndex, deletedCount 
 		}
 		changed.rows = slices.Insert(slices.Delete(changed.rows, consumedCount-deletedCount, consumedCount+1), insertionIndex, inserted...)
 	})
-	requireEachRowOnce(t, names[consumedCount+1:], requireRows(t, node, bookmark), names[:consumedCount]...)
+	requireEachRowOnceOrRestart(t, node, bookmark, changed, names[consumedCount+1:], names[:consumedCount]...)
 }
 
 func TestBrieflyPartialSourceKeepsItsPosition(t *testing.T) {
@@ -334,15 +322,13 @@ func TestChangeThatRepeatsPredecessorsMarksFewRows(t *testing.T) {
 	checkFewRowsAreMarked(t, insertBeforeAnchor, insertBeforeAnchor)
 }
 
-func TestOrderThatBreaksAfterADeletedAnchorMarksFewRows(t *testing.T) {
-	knownbug.Run(t, "rows with may_repeat", func(t *testing.T) {
-		sources := newDeepOrderlessSource(1000)
-		node, changed := newTestEngine(t, sources), sources[0]
-		changed.scramblesIDs, changed.rows[500].id = false, 1
-		bookmark := bookmarkAfter(t, node, 100)
-		changed.update(func() { changed.rows = deleteConsumedRows(1)(changed.rows, 99) })
-		require.LessOrEqual(t, len(selectRows(requireRows(t, node, bookmark), isMarked)), 30, "rows with may_repeat")
-	})
+func TestOrderThatBreaksAfterADeletedAnchorMarksNoRow(t *testing.T) {
+	sources := newDeepOrderlessSource(1000)
+	node, changed := newTestEngine(t, sources), sources[0]
+	changed.scramblesIDs, changed.rows[500].id = false, 1
+	bookmark := bookmarkAfter(t, node, 100)
+	changed.update(func() { changed.rows = deleteConsumedRows(1)(changed.rows, 99) })
+	require.Empty(t, selectRows(requireRows(t, node, bookmark), isMarked))
 }
 
 type anchorChange func(rows []testRow, anchorIndex int) []testRow
@@ -393,7 +379,7 @@ func TestInsertionsBeforeADeletedAnchorLeaveNoRepeatUnmarked(t *testing.T) {
 			}
 		}
 	})
-	requireEachRowOnce(t, names[consumedCount:], requireRows(t, node, bookmark), names[:consumedCount]...)
+	requireEachRowOnceOrRestart(t, node, bookmark, changed, names[consumedCount:], names[:consumedCount]...)
 }
 
 // moveSuccessorAndDeletePredecessor moves the row after the anchor to the head, and deletes the row before the anchor.
@@ -401,12 +387,13 @@ func moveSuccessorAndDeletePredecessor(rows []testRow, anchorIndex int) []testRo
 	return slices.Concat([]testRow{{key: 1, id: rows[anchorIndex+1].key}}, rows[:anchorIndex-1], rows[anchorIndex:anchorIndex+1], rows[anchorIndex+2:])
 }
 
-func TestMovedSuccessorBesideADeletionMarksFewRows(t *testing.T) {
+func TestMovedSuccessorBesideADeletionHidesNoRow(t *testing.T) {
 	const consumedCount = 200
 	node, changed, request := newWalkWithKeyCursors(t, 300, consumedCount)
+	names := changed.listRowNames()
 	changed.update(func() { changed.rows = moveSuccessorAndDeletePredecessor(changed.rows, consumedCount-1) })
-	rows := requireRows(t, node, request)
-	knownbug.Run(t, "the last row has may_repeat", func(t *testing.T) { require.False(t, rows[len(rows)-1].MayRepeat, "the last row has may_repeat") })
+	rows, _ := requireEachRowOnceOrRestart(t, node, request, changed, names[consumedCount+1:], names[:consumedCount]...)
+	require.Empty(t, selectRows(rows, isMarked))
 }
 
 // Up to the last row, the replies equal those after a deletion of the predecessor.
@@ -418,7 +405,7 @@ func TestPredecessorThatMovesToTheEndBesideAMovedSuccessorIsMarked(t *testing.T)
 		moved := testRow{key: changed.rows[len(changed.rows)-1].key + 1, id: changed.rows[consumedCount-2].key}
 		changed.rows = append(moveSuccessorAndDeletePredecessor(changed.rows, consumedCount-1), moved)
 	})
-	requireEachRowOnce(t, names[consumedCount+1:], requireRows(t, node, request), names[:consumedCount]...)
+	requireEachRowOnceOrRestart(t, node, request, changed, names[consumedCount+1:], names[:consumedCount]...)
 }
 
 // The replies equal those after 12,000 arrivals and an expiry. A replay without a bound would accept the anchor, and lose the rows before it.

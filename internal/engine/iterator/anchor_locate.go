@@ -164,10 +164,10 @@ func (l *anchorLocator) followsPredecessors(index, maxCount int) bool {
 	return l.history[:max(len(l.history)-1, 0)].hasSameEnd(newHistory(l.rows[max(index-maxCount, 0):index]))
 }
 
-// lacksPredecessors reports whether a search would show more of the known rows before index, up to maxCount.
+// lacksPredecessors reports whether the window starts too late to show the known rows before index, up to maxCount.
 func (l *anchorLocator) lacksPredecessors(index, maxCount int) bool {
 	knownCount := max(len(l.history)-1, min(int(l.predecessor.width), 1))
-	return index < min(knownCount, maxCount) && l.start != startOfSelection && !l.isWholeSearch
+	return index < min(knownCount, maxCount) && l.start != startOfSelection
 }
 
 // precedesPredecessor reports whether the predecessor closely follows cut, as if the source had reordered ties of its sort.
@@ -176,10 +176,16 @@ func (l *anchorLocator) precedesPredecessor(cut int) bool {
 	return !isBefore && l.predecessor.find(l.rows[cut:min(cut+followingRowCount, len(l.rows))]) >= 0
 }
 
+// precedesFirstRow reports whether the former first row closely follows cut, which is too near the start for a run of
+// predecessors.
+func (l *anchorLocator) precedesFirstRow(cut int) bool {
+	return l.rowCount <= maxShuffledRows && l.firstRow.find(l.rows[cut:min(cut+maxShuffledRows, len(l.rows))]) >= 0
+}
+
 // precedesConsumedRows reports whether the predecessor, or a run of the history, follows cut.
 func (l *anchorLocator) precedesConsumedRows(cut int) bool {
 	following := l.rows[cut:min(cut+maxShuffledRows, len(l.rows))]
-	return l.predecessor.find(following) >= 0 ||
+	return l.predecessor.find(following) >= 0 || l.precedesFirstRow(cut) ||
 		len(following) >= followingRowCount && l.history.truncate(trendHistoryLength).contains(newHistory(following[:followingRowCount]))
 }
 
@@ -210,7 +216,7 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 		return missed, false
 	}
 	switch {
-	case l.precedesSuccessor(cut) && l.precedesPredecessor(cut):
+	case l.precedesSuccessor(cut) && (l.precedesPredecessor(cut) || l.precedesFirstRow(cut)):
 		return missed, false
 	case l.precedesSuccessor(cut):
 		return l.locateShiftedAnchor(cut)
@@ -243,7 +249,8 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 	switch {
 	case hasPassedSuccessor, !l.followsPredecessors(index, comparedCount), l.precedesConsumedRows(cut):
 		return missed, false
-	case l.lacksPredecessors(index, comparedCount), isLate && hasOtherSuccessor && l.start != startOfSelection && !l.isWholeSearch:
+	case l.isWholeSearch:
+	case l.lacksPredecessors(index, comparedCount), isLate && hasOtherSuccessor && l.start != startOfSelection:
 		return missed, true
 	}
 	return l.locateShiftedAnchor(cut)
@@ -290,13 +297,17 @@ func (l *anchorLocator) locateBySuccessor() (_ location, isDecided bool) {
 	if shift == 0 && !l.isSearch && cut >= 0 {
 		l.wasReached = !l.contract.IsAddressable()
 	}
+	// Rows that lie further on may have been edited one by one. An anchor that has moved before them explains one index.
+	var maxShift int64
+	if l.hasRejectedAnchor || l.anchor.find(l.rows[:max(cut, 0)]) >= 0 {
+		maxShift = 1
+	}
 	switch {
-	// Rows that lie further on may have been edited one by one. The anchor itself explains a shift of one.
-	case cut < 0, shift > 1 && !l.wasReached, !l.followsPredecessors(cut, predecessorRunLength):
+	case cut < 0, shift > maxShift && !l.wasReached, !l.followsPredecessors(cut, predecessorRunLength):
 		return missed, false
-	case l.lacksPredecessors(cut, predecessorRunLength):
-		return missed, true
-	case cut == 0:
+	case l.lacksPredecessors(cut, predecessorRunLength): // An earlier window of a whole search has held them.
+		return missed, !l.isWholeSearch
+	case cut == 0, l.precedesFirstRow(cut):
 		return missed, false
 	}
 	l.formerAnchor, l.history, l.predecessor = l.anchor, l.history[:max(len(l.history)-1, 0)], rowHash{}

@@ -38,7 +38,7 @@ func (p *anchorProof) encodePosition() (Key, string) {
 	if !needsID || len(p.lastID) > cursorpack.MaxLength {
 		stored.lastID = ""
 	}
-	if p.hasIDTrend() {
+	if p.hasIDTrend() && p.rowCount > maxShuffledRows {
 		stored.firstRow = rowHash{}
 	}
 	return p.startKey, stored.encode()

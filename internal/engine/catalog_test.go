@@ -3,16 +3,19 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -282,5 +285,27 @@ func TestCountOfAThousandSourcesContinuesFromACheckpoint(t *testing.T) {
 				requireCounts(t, sources, resumed)
 			})
 		})
+	}
+}
+
+// TestMaxSourceCountsWithACatalog asserts the figures that docs/catalog.md states.
+func TestMaxSourceCountsWithACatalog(t *testing.T) {
+	t.Parallel()
+	seekable, sequential := newNamedSources(1000, 0, makeSeekable(24)), newNamedSources(1000, 0, func(*testSource) {})
+	open := func(sequentialCount int, text string, order api.Order) (*openedWalk, error) {
+		sources := slices.Concat(sequential[:sequentialCount], seekable[sequentialCount:])
+		return newCatalogEngine(t, sources, updateCatalog(t, nil, sources)).openWalk(Caller{}, &api.SearchRequest{Query: text, Order: order})
+	}
+	countWindow := func(sequentialCount int, text string) int {
+		opened, err := open(sequentialCount, text, api.OrderInterleave)
+		require.NoError(t, err)
+		return 1000 - len(merge.ListDeferred(opened.token.Plan.GetMergePlan(), opened.token.State))
+	}
+	for text, expected := range map[string][3]int{"*": {44, 107, 52}, buildAddressQuery(): {16, 50, 24}} {
+		maxSequentialCount := sort.Search(64, func(count int) bool {
+			_, err := open(count+1, text, api.OrderNewest)
+			return err != nil
+		})
+		assert.Equal(t, expected, [3]int{maxSequentialCount, countWindow(0, text), countWindow(1000, text)})
 	}
 }

@@ -333,3 +333,18 @@ func BenchmarkResumeOfManySources(b *testing.B) {
 		}
 	}
 }
+
+func TestSourcesWithoutAMatchPassThroughTheWindowInFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 100 * time.Millisecond
+		sources, node := newLargeFederation(t, federationShape{sourceCount: 1000, rowCount: 1000, matchlessShare: 0.995, hasEqualSizes: true}, 1)
+		for _, each := range sources {
+			each.latency = func() time.Duration { return latency }
+		}
+		start := time.Now()
+		page := requirePage(t, node, api.SearchRequest{Query: matchQuery})
+		require.Equal(t, api.StopEnd, page.StopReason)
+		require.LessOrEqual(t, time.Since(start), 3*latency)
+	})
+}

@@ -15,7 +15,7 @@ func (w *Walk) updateEndRate() {
 	var sourceCount, endCount float64
 	for index, planned := range w.plan.Sources {
 		status := w.state.Sources[index].Status
-		if planned.IsEmpty || status == Dropped {
+		if planned.IsEmpty || status == Dropped || w.plan.HasWindow && w.isSlotless[index] {
 			continue
 		}
 		sourceCount++

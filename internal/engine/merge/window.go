@@ -3,7 +3,7 @@ package merge
 import "github.com/fedsearch/fedsearch/internal/engine/iterator"
 
 // waitingSourceMargin is the factor by which the waiting sources that a page asks exceed those that it is expected to need.
-const waitingSourceMargin = 2
+const waitingSourceMargin = 1.5
 
 // listOutsideWindow is ListSlotless for a plan with HasWindow. The sources that have consumed a row keep their slots, and the
 // others get the remaining ones in the order of the plan. Starting a source does not change the result, so neither does the
@@ -48,7 +48,7 @@ func (w *Walk) requestWaitingSources(forecast *turnForecast) {
 			openingCount++
 		}
 	}
-	requestCount := waitingSourceMargin * min(openingCount, forecast.rowCount) * endedCount / (startedCount + 1)
+	requestCount := int(waitingSourceMargin * float64(min(openingCount, forecast.rowCount)*endedCount) / float64(startedCount+1))
 	for index := 0; index < len(w.isSlotless) && requestCount > 0; index++ {
 		if w.isSlotless[index] && !w.inputs[index].hasFailed {
 			requestCount--

@@ -24,6 +24,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [fleet-runs](fleet-runs.md) | The fixed routing rule on 200 machines |
 | [forecast](forecast.md) | One round trip on uneven federations |
 | [format-1-figures](format-1-figures.md) | Figures of token format 1 |
+| [frontier](frontier.md) | A frontier, a window and a catalog: 1,000 sources in one token |
 | [gateway-parity](gateway-parity.md) | A gateway that changes nothing but speed |
 | [gateway](gateway.md) | Gateway: reporting progress without breaking the order |
 | [hedging](hedging.md) | Hedging |

@@ -1,5 +1,5 @@
-// Package catalog holds the history of the configured sources, so that a token can name 1,000 of them, with their settings,
-// by one revision. docs/catalog.md describes the file.
+// Package catalog holds the history of the configured sources, so that a token can name 1,000 of them, with their
+// settings, by one revision. docs/catalog.md describes the file.
 package catalog
 
 import (
@@ -24,8 +24,8 @@ const originBytes, digestBytes = 4, 8
 // ErrTooOld means that a token refers to a revision that this node has yet to receive.
 var ErrTooOld = errors.New("it needs a later source catalog")
 
-// Catalog is a sequence of revisions, each of which changes some sources of the one before it. A nil Catalog has no revision.
-// It is immutable and safe for concurrent use.
+// Catalog is a sequence of revisions, each of which changes some sources of the one before it. A nil Catalog has no
+// revision. It is immutable and safe for concurrent use.
 type Catalog struct {
 	// revisions is not empty, and starts with number 1.
 	revisions []*Revision
@@ -69,8 +69,8 @@ func (c *Catalog) GetDigest(number int) []byte {
 	return slices.Concat(c.revisions[0].digest[:originBytes], c.GetRevision(number).digest[:digestBytes])
 }
 
-// CheckDigest returns nil if digest is the result of GetDigest for number, which is positive. Its error may be ErrTooOld, and
-// completes the sentence "the token is invalid because".
+// CheckDigest returns nil if digest is the result of GetDigest for number, which is positive. Its error may be
+// ErrTooOld, and completes the sentence "the token is invalid because".
 func (c *Catalog) CheckDigest(number int, digest []byte) error {
 	switch {
 	case c == nil:
@@ -136,7 +136,8 @@ func (r *Revision) sortByShape() []int {
 // GetMembers returns the sources of r in the order of their names. The caller must not change the result.
 func (r *Revision) GetMembers() []Member { return r.getMembers() }
 
-// ListMembersByShape returns the indexes of the members in the order of plan.Profile.Shape. The caller must not change them.
+// ListMembersByShape returns the indexes of the members in the order of plan.Profile.Shape. The caller must not change
+// them.
 func (r *Revision) ListMembersByShape() []int { return r.getShapeOrder() }
 
 // FindMember returns the index of the member with name.

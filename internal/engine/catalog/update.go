@@ -36,8 +36,8 @@ func (c *Catalog) Compare(profileByName map[string]*plan.Profile) (difference Di
 	return difference
 }
 
-// Update returns c, which may be nil, with a further revision if the configured sources in profileByName differ from it. A
-// source keeps its id when it is retired and added again.
+// Update returns c, which may be nil, with a further revision if the configured sources in profileByName differ from
+// it. A source keeps its id when it is retired and added again.
 func (c *Catalog) Update(profileByName map[string]*plan.Profile) (*Catalog, error) {
 	difference := c.Compare(profileByName)
 	if c != nil && difference.IsEmpty() {

@@ -5,9 +5,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
-// In a time order, a source that can seek needs no continuation unless it is inside a run of ties: any key after its last
-// delivered row and up to its Bound resumes it. If its head follows the watermark, that key derives from the watermark, which
-// is then the frontier of the walk. A token that cannot hold every continuation keeps only a coarse Bound for such a source.
+// In a time order, a source that can seek needs no continuation unless it is inside a run of ties: any key after its
+// last delivered row and up to its Bound resumes it. If its head follows the watermark, that key derives from the
+// watermark, which is then the frontier of the walk. A token that cannot hold every continuation keeps only a coarse
+// Bound for such a source.
 
 // Frontier derives the keys at which the sources of a state can start.
 type Frontier struct {
@@ -33,15 +34,15 @@ func (f *Frontier) GetKey(index int) (_ iterator.Key, exists bool) {
 	return f.keyAfter, f.hasKeyAfter
 }
 
-// IsAhead reports whether GetKey resumes the source at index. Otherwise the source has failed, was restarted, or may have
-// further rows that tie with the watermark.
+// IsAhead reports whether GetKey resumes the source at index. Otherwise the source has failed, was restarted, or may
+// have further rows that tie with the watermark.
 func (f *Frontier) IsAhead(index int) bool {
 	key, exists := f.GetKey(index)
 	return exists && f.state.Sources[index].Bound.Compare(key) >= 0
 }
 
-// GetMinKey returns the least key that resumes the source at index, which is not ahead. Every key up to its Bound does so too.
-// It reports false if only its continuation does.
+// GetMinKey returns the least key that resumes the source at index, which is not ahead. Every key up to its Bound does
+// so too. It reports false if only its continuation does.
 func (f *Frontier) GetMinKey(index int) (key iterator.Key, exists bool) {
 	switch current := &f.state.Sources[index]; {
 	case current.HasSeekKey:
@@ -54,8 +55,8 @@ func (f *Frontier) GetMinKey(index int) (key iterator.Key, exists bool) {
 	return key, exists && key.Compare(f.state.Sources[index].Bound) <= 0
 }
 
-// StartAtFrontier sets the position of s, which a token has reduced to key and to its Bound. A filtered source starts at
-// that bound, so that its scan advances. Any other also finds the rows that have arrived before it.
+// StartAtFrontier sets the position of s, which a token has reduced to key and to its Bound. A filtered source starts
+// at that bound, so that its scan advances. Any other also finds the rows that have arrived before it.
 func (s *SourceState) StartAtFrontier(key iterator.Key, planned *Source) {
 	if s.Bound.Compare(key) < 0 {
 		s.Bound = key

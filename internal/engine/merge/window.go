@@ -2,12 +2,13 @@ package merge
 
 import "github.com/fedsearch/fedsearch/internal/engine/iterator"
 
-// waitingSourceMargin is the factor by which the waiting sources that a page asks exceed those that it is expected to need.
+// waitingSourceMargin is the factor by which the waiting sources that a page asks exceed those that it is expected to
+// need.
 const waitingSourceMargin = 1.5
 
-// listOutsideWindow is ListSlotless for a plan with HasWindow. The sources that have consumed a row keep their slots, and the
-// others get the remaining ones in the order of the plan. Starting a source does not change the result, so neither does the
-// page size.
+// listOutsideWindow is ListSlotless for a plan with HasWindow. The sources that have consumed a row keep their slots,
+// and the others get the remaining ones in the order of the plan. Starting a source does not change the result, so
+// neither does the page size.
 func listOutsideWindow(walkPlan *Plan, state *State) []bool {
 	isSlotless, usedWidth := make([]bool, len(state.Sources)), 0
 	for index := range state.Sources {
@@ -34,8 +35,8 @@ func (s *State) ReleaseSlot(index int) {
 	}
 }
 
-// requestWaitingSources asks the sources that enter the window if those with a first turn in forecast have no match. Otherwise
-// a run of sources without a match would take a round trip for each.
+// requestWaitingSources asks the sources that enter the window if those with a first turn in forecast have no match.
+// Otherwise a run of sources without a match would take a round trip for each.
 func (w *Walk) requestWaitingSources(forecast *turnForecast) {
 	var endedCount, startedCount, openingCount int
 	for index := range w.state.Sources {

@@ -12,9 +12,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// Profile holds the settings of a source that a plan pins, for any query. With a Choice it gives the Source again, whatever
-// the configuration or the release is by then. The catalog stores it, so its JSON is a released format. An empty slice or
-// map is nil, as it is after decoding.
+// Profile holds the settings of a source that a plan pins, for any query. With a Choice it gives the Source again,
+// whatever the configuration or the release is by then. The catalog stores it, so its JSON is a released format. An
+// empty slice or map is nil, as it is after decoding.
 type Profile struct {
 	// Shape is equal for sources that are likely to divide a query in the same way.
 	Shape  uint64         `json:"shape,string"`
@@ -116,8 +116,8 @@ func normalizeFileLimit(limit *source.FileLimit) *source.FileLimit {
 	return &normalized
 }
 
-// addMethods adds those that a new walk in order may select: the best one, which in a time order is one of class Seekable,
-// with and without ranges.
+// addMethods adds those that a new walk in order may select: the best one, which in a time order is one of class
+// Seekable, with and without ranges.
 func (p *Profile) addMethods(connector source.Connector, order source.Order) {
 	methods := ListMethods(connector, order)
 	if index := slices.IndexFunc(methods, isSeekable); order != source.OrderSource && index > 0 {

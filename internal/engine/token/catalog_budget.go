@@ -8,12 +8,12 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
 
-// frontierWidth bounds the fields of a frontier that are not per source, and the seekable sources that keep a continuation
-// while none fails: the one inside a run of ties, and the one whose turn it is.
+// frontierWidth bounds the fields of a frontier that are not per source, and the seekable sources that keep a
+// continuation while none fails: the one inside a run of ties, and the one whose turn it is.
 const frontierWidth = boundsHeaderWidth + 400 + 2*260
 
-// reserveCatalogRoom establishes the size bound of a plan that is pinned in the catalog. Its positions do not all fit, so a
-// time order reserves a frontier, and the interleave a window.
+// reserveCatalogRoom establishes the size bound of a plan that is pinned in the catalog. Its positions do not all fit,
+// so a time order reserves a frontier, and the interleave a window.
 func (t *Token) reserveCatalogRoom() (err error) {
 	walkPlan := t.Plan
 	if walkPlan.Order != api.OrderInterleave {
@@ -51,7 +51,8 @@ func measureMaxWindowSlot(walkPlan *plan.Plan) (maxWidth int) {
 	return maxWidth
 }
 
-// measureCatalogReserve returns the bits that a walk with a catalog needs besides its fixed bytes and the slots of a window.
+// measureCatalogReserve returns the bits that a walk with a catalog needs besides its fixed bytes and the slots of a
+// window.
 func (t *Token) measureCatalogReserve() int {
 	width, order := globalWidth-8*usualGlobalBytes, t.Plan.Order
 	if order == api.OrderInterleave {
@@ -104,8 +105,9 @@ func (t *Token) renewInCatalog(index int, candidates []plan.Source) error {
 	return t.checkCatalogRoom()
 }
 
-// RecordPageSizes makes the tokens that are sealed from t hold what plan.Plan.AdoptPageSize has changed for the sources at
-// indexes. With a catalog, a source whose new size it lacks keeps its earlier plan, and is then refused as reconfigured.
+// RecordPageSizes makes the tokens that are sealed from t hold what plan.Plan.AdoptPageSize has changed for the sources
+// at indexes. With a catalog, a source whose new size it lacks keeps its earlier plan, and is then refused as
+// reconfigured.
 func (t *Token) RecordPageSizes(indexes []int) {
 	for _, index := range indexes {
 		if t.catalogPlan == nil {

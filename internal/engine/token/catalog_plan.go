@@ -58,8 +58,8 @@ func (c *catalogPlan) replaceSource(index int, choice plan.Choice) *catalogPlan 
 	return &replaced
 }
 
-// encode returns the section of walkPlan. It lists the distinct values of catalogSource, and then one of them, or none, for
-// each member of the base revision. The members are in the order of their shapes, so these values repeat.
+// encode returns the section of walkPlan. It lists the distinct values of catalogSource, and then one of them, or none,
+// for each member of the base revision. The members are in the order of their shapes, so these values repeat.
 func (c *catalogPlan) encode(walkPlan *plan.Plan) []byte {
 	var values []catalogSource
 	// A code is zero for a member that is not in the plan.

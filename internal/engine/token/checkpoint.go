@@ -17,12 +17,13 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
 
-// A checkpoint of a count is a page token with the positions, checkpointSeparator, and the tally at those positions. The
-// tally is encrypted with the page token as associated data. It grows with the months, so it has no bound of its own.
-// The sources of a count advance independently, so positions that exceed a page token follow the tally instead.
+// A checkpoint of a count is a page token with the positions, checkpointSeparator, and the tally at those positions.
+// The tally is encrypted with the page token as associated data. It grows with the months, so it has no bound of its
+// own. The sources of a count advance independently, so positions that exceed a page token follow the tally instead.
 const checkpointSeparator = "."
 
-// checkpointPageSize exceeds api.MaxPageSize. It marks the page token of a checkpoint, whose positions follow rows that were never delivered.
+// checkpointPageSize exceeds api.MaxPageSize. It marks the page token of a checkpoint, whose positions follow rows that
+// were never delivered.
 const checkpointPageSize = 1<<pageSizeWidth - 1
 
 // IsCheckpoint reports whether t is the first part of a checkpoint.
@@ -65,7 +66,8 @@ func (r *KeyRing) SealCheckpoint(t *Token, state *merge.State, tally *count.Tall
 	return pageToken + checkpointSeparator + encoding.EncodeToString(ciphertext), nil
 }
 
-// encodeTally returns the second part of a checkpoint. It also holds state, which belongs to walkPlan, unless that is nil.
+// encodeTally returns the second part of a checkpoint. It also holds state, which belongs to walkPlan, unless that is
+// nil.
 func encodeTally(tally *count.Tally, walkPlan *plan.Plan, state *merge.State) []byte {
 	codec := &bitstream.Codec{Writer: bitstream.NewWriter(nil)}
 	codeTally(codec, tally)
@@ -80,8 +82,8 @@ func encodeTally(tally *count.Tally, walkPlan *plan.Plan, state *merge.State) []
 	return codec.Writer.Finish()
 }
 
-// codePositions writes or reads the sources of a count that a page token cannot hold. It leaves out the hints of seekable
-// sources, which a change of their page size would void.
+// codePositions writes or reads the sources of a count that a page token cannot hold. It leaves out the hints of
+// seekable sources, which a change of their page size would void.
 func codePositions(codec *bitstream.Codec, walkPlan *plan.Plan, sources []merge.SourceState) {
 	coder := newStateCodec(codec, walkPlan, levels[floorLevel])
 	coder.hasStreamFormats = true
@@ -113,7 +115,8 @@ func (t *Token) readPositions(codec *bitstream.Codec) error {
 	return codec.Reader.Err()
 }
 
-// reserveTally returns t with space for a tally of byteCount bytes, or t itself if a source would lose its cursor, guards or counts for that.
+// reserveTally returns t with space for a tally of byteCount bytes, or t itself if a source would lose its cursor,
+// guards or counts for that.
 func (t *Token) reserveTally(state *merge.State, byteCount int) *Token {
 	reserved := *t
 	reserved.reservedWidth = 8 * (byteCount + sivSize + len(checkpointSeparator) + 1) // Each part is rounded up to whole characters.
@@ -130,8 +133,8 @@ func (t *Token) reserveTally(state *merge.State, byteCount int) *Token {
 	return &reserved
 }
 
-// OpenTally authenticates and decodes the parts of a checkpoint, of which t is the first. It may replace t.State. Its error is
-// like that of Open.
+// OpenTally authenticates and decodes the parts of a checkpoint, of which t is the first. It may replace t.State. Its
+// error is like that of Open.
 func (r *KeyRing) OpenTally(t *Token, pageToken, sealedTally string) (*count.Tally, error) {
 	ciphertext, err := encoding.DecodeString(sealedTally)
 	for index := 0; index < len(r.keys) && err == nil; index++ {
@@ -150,7 +153,8 @@ func (r *KeyRing) OpenTally(t *Token, pageToken, sealedTally string) (*count.Tal
 	return nil, errors.New("the signature of its counts does not match: it was altered or truncated")
 }
 
-// codeUnreadCounts writes or reads the end of tally. A checkpoint before format 6 lacks it, and its first bit reads as false.
+// codeUnreadCounts writes or reads the end of tally. A checkpoint before format 6 lacks it, and its first bit reads as
+// false.
 func codeUnreadCounts(codec *bitstream.Codec, tally *count.Tally) {
 	if tally.LacksUnreadRows = !codec.CodeFlag(!tally.LacksUnreadRows); tally.LacksUnreadRows {
 		return

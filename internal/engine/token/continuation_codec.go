@@ -16,9 +16,9 @@ type continuationShape struct {
 	restLength                    int
 }
 
-// continuationCodec writes or reads the continuations of one token. It restores any bytes. It is shortest for a Position
-// that consists of a kind, a varint that counts the consumed ties or rows, and as many further bytes as in the previous
-// source of its class.
+// continuationCodec writes or reads the continuations of one token. It restores any bytes. It is shortest for a
+// Position that consists of a kind, a varint that counts the consumed ties or rows, and as many further bytes as in the
+// previous source of its class.
 type continuationCodec struct {
 	KeyCodec
 	// shapes and hintLengths hold those of the last source of each class.

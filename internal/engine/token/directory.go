@@ -40,7 +40,8 @@ func NewDirectory(names []string) (*Directory, error) {
 	return directory, nil
 }
 
-// NewCatalogDirectory returns the directory of the configured inputs, which are sorted by name. sourceCatalog may be nil.
+// NewCatalogDirectory returns the directory of the configured inputs, which are sorted by name. sourceCatalog may be
+// nil.
 func NewCatalogDirectory(inputs []plan.Input, sourceCatalog *catalog.Catalog) (*Directory, error) {
 	names, connectorByName := make([]string, len(inputs)), make(map[string]source.Connector, len(inputs))
 	for index, input := range inputs {
@@ -66,7 +67,8 @@ func NewCatalogDirectory(inputs []plan.Input, sourceCatalog *catalog.Catalog) (*
 	return directory, nil
 }
 
-// indexOldestNames gives a hash that several of names have to the one that sourceCatalog had before the others, or to none.
+// indexOldestNames gives a hash that several of names have to the one that sourceCatalog had before the others, or to
+// none.
 func indexOldestNames(names []string, sourceCatalog *catalog.Catalog) map[nameHash]string {
 	namesByHash, revisionByHash := make(map[nameHash]string, len(names)), make(map[nameHash]int, len(names))
 	for _, name := range names {

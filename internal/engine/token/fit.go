@@ -65,8 +65,9 @@ type fitting struct {
 }
 
 // fit writes to buffer the payload of state with as much detail as there is space for. It gives up, in this order: what
-// only saves requests, the source names, cursors, guards, estimates, and the row counts of changed sources. A time order
-// can give up the continuations of its seekable sources instead. That costs later pages time or marks, but no row.
+// only saves requests, the source names, cursors, guards, estimates, and the row counts of changed sources. A time
+// order can give up the continuations of its seekable sources instead. That costs later pages time or marks, but no
+// row.
 func (t *Token) fit(buffer []byte, state *merge.State) (*fitting, error) {
 	const minSourceWidth = 40
 	if state.HasFrontier || t.Plan.UsesCatalog && t.allowsFrontier() && minSourceWidth*len(state.Sources) > maxPayloadWidth {
@@ -101,8 +102,8 @@ func (f *fitting) fitContinuations() bool {
 	return f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) || f.writeFloorLevels()
 }
 
-// writeFullDetail reports whether the payload fits without lowering a detail. The histories of the sources without a key share
-// the space that the other fields leave.
+// writeFullDetail reports whether the payload fits without lowering a detail. The histories of the sources without a
+// key share the space that the other fields leave.
 func (f *fitting) writeFullDetail() bool {
 	if f.write(nil) {
 		return true
@@ -165,7 +166,8 @@ func (f *fitting) setDetail(index int, detail iterator.Detail) {
 	current.IsStalled = original.IsStalled && detail <= iterator.DetailHinted
 }
 
-// isInProgress reports whether the next page would repeat the last one's work without the cursor of the source at index.
+// isInProgress reports whether the next page would repeat the last one's work without the cursor of the source at
+// index.
 func (f *fitting) isInProgress(index int) bool {
 	current := &f.original.Sources[index]
 	return index == f.state.Turn || current.IsRecovering || current.IsStalled
@@ -217,8 +219,8 @@ func (f *fitting) reduceTurn() bool {
 }
 
 // alignRowCounts gives sources without a key the count of their position as their row count, one at a time, and reports
-// whether the payload then fits. The two differ once the source has changed, and the size bound reserves only one. The row
-// count only schedules the turns and reports progress.
+// whether the payload then fits. The two differ once the source has changed, and the size bound reserves only one. The
+// row count only schedules the turns and reports progress.
 func (f *fitting) alignRowCounts() bool {
 	for index := range f.state.Sources {
 		shape, count, _ := splitContinuation(&f.state.Sources[index].Continuation)

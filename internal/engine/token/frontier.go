@@ -24,15 +24,15 @@ const (
 	roleEmpty
 )
 
-// The bits that are reserved for the bound of each source: ample ones with a merge.Density, those of coarse intervals, and
-// those of intervals for the nearest sources only.
+// The bits that are reserved for the bound of each source: ample ones with a merge.Density, those of coarse intervals,
+// and those of intervals for the nearest sources only.
 const ampleBoundWidth, coarseBoundWidth, minBoundWidth = 10, 5, 3
 
 // frontier divides the sources of a time order by their roles.
 type frontier struct {
 	roles []role
-	// keys holds, in ascending order, the keys at which the sources with roleBehind start. keyIndexes lists the key of each
-	// of these, in the order of the plan.
+	// keys holds, in ascending order, the keys at which the sources with roleBehind start. keyIndexes lists the key of
+	// each of these, in the order of the plan.
 	keys       []iterator.Key
 	keyIndexes []int
 }
@@ -80,8 +80,8 @@ func newFrontier(walkPlan *plan.Plan, state *merge.State) *frontier {
 	return f
 }
 
-// selectKeys finds the fewest keys of which each of ranges holds one. So sources that have failed on one page, or that catch up
-// together, share a key.
+// selectKeys finds the fewest keys of which each of ranges holds one. So sources that have failed on one page, or that
+// catch up together, share a key.
 func (f *frontier) selectKeys(ranges []keyRange) {
 	f.keyIndexes = make([]int, len(ranges))
 	slices.SortStableFunc(ranges, func(left, right keyRange) int { return left.high.Compare(right.high) })

@@ -148,8 +148,8 @@ func (c *stateCodec) startSources(state *merge.State, rowsPerMatch merge.RowsPer
 	}
 }
 
-// writeBounds ends a state with a frontier in at most maxWidth bits, which is at least boundsHeaderWidth. The sources that
-// are behind have an encoding of their own, since an interval is as coarse as it is far from the least one.
+// writeBounds ends a state with a frontier in at most maxWidth bits, which is at least boundsHeaderWidth. The sources
+// that are behind have an encoding of their own, since an interval is as coarse as it is far from the least one.
 func (c *stateCodec) writeBounds(state *merge.State, maxWidth int) {
 	behind, ahead := c.frontier.listSources(roleBehind), c.frontier.listSources(roleAhead)
 	densityWidth := merge.DensityWidth * (len(behind) + len(ahead))

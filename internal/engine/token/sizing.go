@@ -8,8 +8,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
 
-// sizing is an assumption about how far a walk has come, from which the bits that a plan reserves for each source follow.
-// They decide the methods and the slots, and so the row order. The formulas are therefore frozen.
+// sizing is an assumption about how far a walk has come, from which the bits that a plan reserves for each source
+// follow. They decide the methods and the slots, and so the row order. The formulas are therefore frozen.
 type sizing struct {
 	rowCountWidth, tieCountWidth, keyWidth, skipWidth, anchorWidth int
 	// keepsGuards reserves the long forms of the hashes that reject a loop, and keepsEstimates a bound for every source.
@@ -17,8 +17,8 @@ type sizing struct {
 }
 
 var (
-	// tightSizing decides whether every source gets a slot: the row counts of a walk that is 40,000 pages deep, and keys in
-	// microseconds that are a day apart.
+	// tightSizing decides whether every source gets a slot: the row counts of a walk that is 40,000 pages deep, and keys
+	// in microseconds that are a day apart.
 	tightSizing = sizing{rowCountWidth: 15, keyWidth: 38, skipWidth: 3, anchorWidth: 16, keepsEstimates: true}
 	// slotSizing sizes the slots of a walk that defers sources anyway.
 	slotSizing = sizing{

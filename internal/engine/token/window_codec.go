@@ -5,8 +5,8 @@ import "github.com/fedsearch/fedsearch/internal/engine/merge"
 // outsideWindowWidth is reserved for each source of an interleave with a window. A source outside it takes 1 to 4 bits.
 const outsideWindowWidth = 3
 
-// outsideWindowStates lists the states of the sources outside the window. Each has one more bit than the one before it, and
-// any other state follows the second.
+// outsideWindowStates lists the states of the sources outside the window. Each has one more bit than the one before it,
+// and any other state follows the second.
 var outsideWindowStates = [...]merge.SourceState{
 	{}, {Status: merge.Exhausted}, {}, {Status: merge.Dropped}, {IsRestarted: true},
 }

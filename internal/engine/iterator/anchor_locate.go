@@ -299,7 +299,7 @@ func (l *anchorLocator) locateBySuccessor() (_ location, isDecided bool) {
 	}
 	// Rows that lie further on may have been edited one by one. An anchor that has moved before them explains one index.
 	var maxShift int64
-	if l.hasRejectedAnchor || l.anchor.find(l.rows[:max(cut, 0)]) >= 0 {
+	if index := l.anchor.find(l.rows); index < cut && (index >= 0 || l.hasRejectedAnchor) {
 		maxShift = 1
 	}
 	switch {

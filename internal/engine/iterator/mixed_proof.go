@@ -176,7 +176,7 @@ func (p *mixedProof) doubtsJoin(earlier, later *ScannedRow) bool {
 		return !later.Key.HasValue() || later.Key == p.keyed.key
 	}
 	plain := keyedProof{keyedPosition: p.keyed.keyedPosition, rules: p.plainRules}
-	return !later.Key.HasValue() && plain.isIDBefore(later.ID, earlier.ID)
+	return p.hasUnkeyedTies && later.Key == earlier.Key && plain.isIDBefore(later.ID, earlier.ID)
 }
 
 // compareKeys compares the first key among rows that differs from that of the position with the latter, or returns 0.

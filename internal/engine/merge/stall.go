@@ -20,6 +20,8 @@ const (
 	maxSearchCount = 12
 	// replayLengthFactor times the full replies up to the position are added to the bound, since replies can be short.
 	replayLengthFactor = 32
+	// A page that has reached the bound still makes maxLastSearchCount searches, of maxLastSearchReplies together.
+	maxLastSearchCount, maxLastSearchReplies = 3, 256
 )
 
 // Stall describes the batches of one source since its last row.
@@ -89,6 +91,10 @@ func (w *Walk) checkProgress(index int) *source.Error {
 		if (other == index || w.state.Sources[other].isStalled()) && cost <= w.computeMaxStallCost(other) {
 			return nil
 		}
+	}
+	if stall := &current.stall; stall.hasSearched && stall.searchCount <= maxLastSearchCount && stall.batchCount < maxLastSearchReplies {
+		w.isUninterruptible = true // The source may have stopped changing, so a short search gets to its end.
+		return nil
 	}
 	w.refusedStallCost = min(cost, MaxStallCost)
 	return current.stall.NewError(w.plan.Sources[index].CanExpire)

@@ -32,6 +32,8 @@ type changeSampler struct {
 	walk   changedWalk
 	// isDelivered holds the rows of the pages so far.
 	isDelivered map[string]bool
+	// previousPageSize is zero unless the token leads to a previous page.
+	previousPageSize int
 }
 
 // drawSearch returns a search of a few sources, or now and then of so many that its tokens are full.
@@ -77,7 +79,7 @@ func (s *changeSampler) drawToken(search api.SearchRequest) error {
 		isLast := pageIndex == pageCount-1 || page.NextPageToken == "" || page.StopReason == api.StopRecovering
 		switch s.Kind, s.Token = "next", page.NextPageToken; {
 		case isLast && page.PreviousPageToken != "" && s.random.IntN(2) == 0:
-			s.Kind, s.Token = "previous", page.PreviousPageToken
+			s.Kind, s.Token, s.previousPageSize = "previous", page.PreviousPageToken, *search.PageSize
 		case isLast && (s.Token == "" || s.random.IntN(4) == 0):
 			s.Kind, s.Token = "bookmark", page.PageToken
 			page.Rows = nil
@@ -111,13 +113,13 @@ func (s *changeSampler) recordRows(search api.SearchRequest, sources []*modelSou
 		case isRepeat && !row.MayRepeat:
 			return fmt.Errorf("it repeats row %s", name)
 		case !isRepeat:
+			if index < s.previousPageSize {
+				s.PreviousRowCount++
+			}
 			pending, s.isDelivered[name] = append(pending, name), true
 		}
 	}
 	s.Rows = strings.Join(pending, " ")
-	if search.StartTime != "" {
-		return nil
-	}
 	return s.findLostRow(search, sources)
 }
 
@@ -126,8 +128,12 @@ func (s *changeSampler) findLostRow(search api.SearchRequest, sources []*modelSo
 		for _, version := range served.rows {
 			row := &api.Row{Source: served.name, ID: strconv.Itoa(version.id)}
 			isMatch := version.isMatch || !strings.Contains(search.Query, "tag:")
-			if isMatch && s.model.isUnchanged(row, s.Epoch) && !s.isDelivered[formatModelRow(row)] {
-				return errors.New("it loses row " + formatModelRow(row))
+			switch name := formatModelRow(row); {
+			case !isMatch || !s.model.isUnchanged(row, s.Epoch) || s.isDelivered[name]:
+			case search.StartTime == "":
+				return errors.New("it loses row " + name)
+			case version.lacksTime:
+				s.OmittedRows = strings.TrimSpace(s.OmittedRows + " " + name)
 			}
 		}
 	}

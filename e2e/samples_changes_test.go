@@ -40,6 +40,10 @@ type changeSample struct {
 	Token         string `yaml:"token"`
 	// Rows holds the result of formatModelRow for the unchanged rows that had yet to be delivered.
 	Rows string `yaml:"rows"`
+	// The first PreviousRowCount of them form a previous page, which starts later if it repeats other rows. OmittedRows
+	// holds the rows without a time that the release has left out of a walk with a start time.
+	PreviousRowCount int    `yaml:"previous_row_count,omitempty"`
+	OmittedRows      string `yaml:"omitted_rows,omitempty"`
 }
 
 // formatModelRow returns the index of the row's source and its id.
@@ -105,7 +109,7 @@ func (w *changedWalk) readRows(t *testing.T, token string, pageSize int) (rows [
 // checkRows asserts that rows has every row of s, and marks each other unchanged one.
 func (s *changeSample) checkRows(t *testing.T, model *sourceModel, rows []api.Row, hasExactOrder bool) {
 	expected, isPending := strings.Fields(s.Rows), map[string]bool{}
-	for _, name := range expected {
+	for _, name := range strings.Fields(s.Rows + " " + s.OmittedRows) {
 		isPending[name] = true
 	}
 	var actual, repeated []string
@@ -122,9 +126,11 @@ func (s *changeSample) checkRows(t *testing.T, model *sourceModel, rows []api.Ro
 		}
 		actual = append(actual, name)
 	}
-	assert.Empty(t, isPending, "lost rows")
+	lost := slices.DeleteFunc(slices.Clone(expected[s.PreviousRowCount:]), func(name string) bool { return !isPending[name] })
+	assert.Empty(t, lost, "lost rows")
 	assert.Empty(t, repeated, "unmarked repeats")
-	if hasExactOrder {
+	if hasExactOrder { // A previous page can also end at its scan limit.
+		expected = expected[min(max(len(expected)-len(actual), 0), s.PreviousRowCount):]
 		assert.Equal(t, strings.Join(expected, " "), strings.Join(actual, " "))
 	}
 }

@@ -81,7 +81,7 @@ func newModelSource(index int) *modelSource {
 
 // keepsContract reports whether the ranges and the order of s are those that an entry without null_keys declares.
 func (s *modelSource) keepsContract() bool {
-	return s.untimedRows == "none" || s.untimedRows == "first"
+	return !s.shufflesTies && (s.untimedRows == "none" || s.untimedRows == "first")
 }
 
 // getSortKey returns what order sorts row by.

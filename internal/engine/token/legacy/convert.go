@@ -64,6 +64,7 @@ func (w *Walk) isGateway(index int, capabilities *source.Capabilities) bool {
 func (p *position) convert(method *iterator.Method) iterator.Continuation {
 	switch {
 	case method.HasKey:
+		p.normalizeKey(method)
 		return p.convertKeyed()
 	case method.Class == iterator.ClassKeyset:
 		return p.convertKeyset()
@@ -79,11 +80,9 @@ func (p *position) getDirectCursor() string {
 	return p.hint.cursor.Value
 }
 
-func (p *position) hasMarks() bool { return p.repeats.rowCount > 0 || p.repeats.anchorDigest != 0 }
-
 func (p *position) convertKeyset() iterator.Continuation {
 	cursor := p.getDirectCursor()
-	if p.tieCount == 0 && cursor == "" && !p.hasMarks() {
+	if p.tieCount == 0 && cursor == "" && p.repeats.rowCount == 0 {
 		return iterator.Continuation{}
 	}
 	return iterator.NewKeysetContinuation(p.tieCount, p.anchor.bits, cursor, p.repeats.rowCount > 0)
@@ -100,16 +99,20 @@ func (p *position) addHint(converted iterator.Continuation) iterator.Continuatio
 	})
 }
 
-// resolveAmbiguousTail moves a position among the rows of a source without any time. They counted as the oldest, and yet
-// came last. Now they lead the stream, and the bound of the source still delays them.
-func (p *position) resolveAmbiguousTail() {
+// normalizeKey gives a position among the rows without a time the key of their segment.
+func (p *position) normalizeKey(method *iterator.Method) {
+	// A walk that turned around among those rows reached them through an empty range.
+	_, last := iterator.GetTimeKeyRange(method.Ordering.IsDescending)
+	if method.Order != source.OrderSource && p.tieCount == 0 && p.key.Compare(last) > 0 {
+		p.key, p.hint = iterator.LastKey, nil
+	}
+	// The rows of a source without any time counted as the oldest, and yet came last. The source's bound still delays them.
 	if p.tail == tailAmbiguous && p.key == iterator.LastKey && p.tieCount == p.rowCount {
-		p.key = iterator.FirstKey
+		p.key, p.hint = iterator.FirstKey, nil
 	}
 }
 
 func (p *position) convertKeyed() iterator.Continuation {
-	p.resolveAmbiguousTail()
 	state := iterator.KeyedState{
 		Key: p.key, TieCount: p.tieCount, TieDigest: p.tieDigest,
 		AnchorHash: p.anchor.bits, AnchorWidth: p.anchor.getIDWidth(), LastID: p.lastID,

@@ -61,6 +61,13 @@ func (u *Upstream) isGateway() bool {
 	return u.Connector.Capabilities().CursorFormat == gatewayCursorFormat
 }
 
+// mayInferKeys reports whether the node may have given a row without a key that of an earlier match or marker. Rows with
+// greater keys can lie between the two.
+func (u *Upstream) mayInferKeys() bool {
+	capabilities := u.Connector.Capabilities()
+	return !capabilities.NullKeys.IsDeclared() || capabilities.ReadsSequentially
+}
+
 // selectMethod returns the method of the source that gives the rows in the order of expected, if possible with its class
 // and its key.
 func (u *Upstream) selectMethod(expected iterator.Method) iterator.Method {
@@ -162,7 +169,7 @@ func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) 
 
 // restart returns the point before the ties of stored, which it marks.
 func (u *Upstream) restart(stored *gatewayPosition) GatewayStart {
-	marked := position{key: stored.key, repeats: repeats{rowCount: maxCount}}
+	marked := position{key: stored.key, repeats: repeats{rowCount: maxCount, restartCount: 1}, marksInferredRows: u.mayInferKeys()}
 	if stored.hasKey {
 		return u.newStart(u.selectKeyedMethod(), marked.convertKeyed())
 	}

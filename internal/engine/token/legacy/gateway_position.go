@@ -13,8 +13,7 @@ import (
 
 // gatewayPosition is the content of such a continuation.
 type gatewayPosition struct {
-	// tieCount matches and markers were consumed, with hasKey those with key. Without a key, a count of zero restarts the
-	// stream with marks.
+	// tieCount matches and markers were consumed, with hasKey those with key. A count of zero restarts them with marks.
 	hasKey   bool
 	key      iterator.Key
 	tieCount int64
@@ -40,9 +39,11 @@ const (
 
 // convertForGateway is convert for a position in the stream of a gateway.
 func (p *position) convertForGateway(method *iterator.Method, markerPageSize int) iterator.Continuation {
-	if p.resolveAmbiguousTail(); p.hasMarks() { // The marks count rows of that stream too, so all ties come again.
-		p.tieCount, p.tieDigest, p.lastID, p.hint = 0, 0, "", nil
-		p.repeats = repeats{rowCount: maxCount, restartCount: p.repeats.restartCount}
+	p.normalizeKey(method)
+	// Marks count rows of that stream too, so all ties come again. Without a restart, an earlier anchor is only a precaution.
+	isMarked := p.repeats.rowCount > 0 || p.repeats.anchorDigest != 0 && (p.repeats.restartCount > 0 || !method.HasKey)
+	if isMarked {
+		p.tieCount, p.hint = 0, nil
 	}
 	converted := gatewayPosition{
 		hasKey: method.HasKey, key: p.key, tieCount: p.tieCount, anchor: p.anchor, markerPageSize: markerPageSize,
@@ -50,11 +51,8 @@ func (p *position) convertForGateway(method *iterator.Method, markerPageSize int
 	}
 	converted.cursor, _ = base64.RawURLEncoding.DecodeString(p.getDirectCursor())
 	switch {
-	case p.tieCount == 0 && method.HasKey:
-		p.hint = nil
-		return p.convertKeyed()
-	case p.tieCount == 0 && !p.hasMarks(): // A cursor would only have passed rows that do not match.
-		return iterator.Continuation{}
+	case p.tieCount == 0 && !isMarked: // A cursor would only have passed rows that do not match.
+		return iterator.Continuation{Key: p.key}
 	case p.tieCount > 1 && len(converted.cursor) == 0:
 		converted.tieDigest = p.tieDigest
 	}

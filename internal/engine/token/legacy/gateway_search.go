@@ -105,11 +105,11 @@ func (u *Upstream) search(stored *gatewayPosition) (_ GatewayStart, isFound bool
 
 // passConsumedRows moves start past the rows that stored has consumed, and reports whether they are unchanged.
 func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition) (isFound bool, err error) {
-	counters := u.listMarkerCounters(stored)
+	counters, mayInferKeys := u.listMarkerCounters(stored), u.mayInferKeys()
 	lacksRows := func(counter markerCounter) bool { return counter.count < stored.tieCount || counter.needsOnlyAnchor }
 	err = u.Scan(u.Define(start.Method, start.IsGuarded), start.Continuation, stored.tieCount, func(batch *iterator.Batch) bool {
 		var end int
-		end, isFound = findAnchor(batch, stored, counters)
+		end, isFound = findAnchor(batch, stored, counters, mayInferKeys)
 		if checkpoint, exists := batch.Resumer.GetContinuation(end); exists {
 			start.Continuation = checkpoint.Continuation
 		}
@@ -119,13 +119,13 @@ func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition
 }
 
 // findAnchor adds the ties of stored in batch to counters. It returns the index after the anchor, or else after those ties.
-func findAnchor(batch *iterator.Batch, stored *gatewayPosition, counters []markerCounter) (end int, isFound bool) {
+func findAnchor(batch *iterator.Batch, stored *gatewayPosition, counters []markerCounter, mayInferKeys bool) (end int, isFound bool) {
 	matches := batch.Matches
 	for index, row := range batch.Rows {
-		if stored.hasKey && row.Key.Compare(stored.key) > 0 {
+		isMatch := len(matches) > 0 && matches[0].Index == index
+		if stored.hasKey && row.Key.Compare(stored.key) > 0 && (!mayInferKeys || isMatch && !matches[0].LacksKey) {
 			return index, false
 		}
-		isMatch := len(matches) > 0 && matches[0].Index == index
 		if isMatch {
 			matches = matches[1:]
 		}

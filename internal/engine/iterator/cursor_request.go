@@ -306,7 +306,8 @@ func (r *cursorReader) learnShift(cut int) {
 	if hint.stage == stageWhole && !r.contract.IsAddressable() { // The index of an opaque cursor is unknown.
 		shift = 0
 	}
-	if r.attempts.hasMissed && shift <= 0 {
+	// The end of a long run of ties in no order takes a search without any shift.
+	if isRunCheck := shift == 0 && r.contract.HasKey && !r.proof.hasStableOrder(); r.attempts.hasMissed && shift <= 0 && !isRunCheck {
 		r.widenEarlyMargin()
 	}
 	estimates.earlyMargin = min(max(estimates.earlyMargin, -2*shift), maxMargin)

@@ -153,10 +153,10 @@ func (c *gatewayConnector) FetchScope(ctx context.Context) (scope string, isCurr
 	if c.description.Protocol == 0 {
 		return "", false
 	}
-	var reply GatewayDescribeReply
-	if encoded, err := c.fetchDescription(ctx, `{"current_scope":true}`); err == nil && json.Unmarshal(encoded, &reply) == nil && reply.Upstream.Protocol > 0 {
-		c.fetchedScope.Store(&reply.Upstream.Scope)
-		return reply.Upstream.Scope, true
+	scopeByName, err := fetchSummaries[string](ctx, c.client, GatewayScopesPath, []byte("{}"))
+	if fetched, isStated := scopeByName[c.member.SourceName]; err == nil && isStated {
+		c.fetchedScope.Store(&fetched)
+		return fetched, true
 	}
 	return *cmp.Or(c.fetchedScope.Load(), &c.description.Scope), false
 }
@@ -167,7 +167,7 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 		return []source.Finding{{Message: "the entry has no key `upstream`, so searches of this source have no previous page or start time, " +
 			"and manifests do not state its scope; upgrade the gateway, and " + reprintAdvice}}
 	}
-	current, err := c.fetchDescription(ctx, "{}")
+	current, err := c.fetchDescription(ctx)
 	if errors.Is(err, errUnknownEndpoint) {
 		return []source.Finding{{IsFault: true, Message: "the gateway is older than its entry; upgrade it"}}
 	}
@@ -212,8 +212,8 @@ var mailboxListHashPattern = regexp.MustCompile(` \(list [0-9a-f]{8}\)`)
 
 func sortWords(text string) []string { return slices.Sorted(strings.FieldsSeq(text)) }
 
-func (c *gatewayConnector) fetchDescription(ctx context.Context, requestBody string) ([]byte, error) {
-	response, err := c.postToEndpoint(ctx, "describe", identityHeader, []byte(requestBody))
+func (c *gatewayConnector) fetchDescription(ctx context.Context) ([]byte, error) {
+	response, err := c.postToEndpoint(ctx, "describe", identityHeader, []byte("{}"))
 	if err != nil {
 		return nil, err
 	}

@@ -12,11 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
-
-// maxValuesBytes holds about 200,000 mailboxes.
-const maxValuesBytes = 16 << 20
 
 // ListValues asks the gateway, since its entry holds no values, and would not follow their changes.
 func (c *gatewayConnector) ListValues(ctx context.Context, field string, maxAge time.Duration) source.ValueSet {
@@ -24,18 +20,10 @@ func (c *gatewayConnector) ListValues(ctx context.Context, field string, maxAge 
 	if !hasField || field != source.CustodianField && !slices.Contains(c.capabilities.ClosedFields, field) {
 		return source.ValueSet{}
 	}
-	return c.values.Load(ctx, field, maxAge, func(ctx context.Context) (values source.ValueSet, _ error) {
+	return c.values.Load(ctx, field, maxAge, func(ctx context.Context) (source.ValueSet, error) {
 		request := append(record.AppendString([]byte(`{"field":`), field), '}')
-		response, err := c.postToEndpoint(ctx, "values", identityHeader, request)
-		if err != nil {
-			return values, err
-		}
-		defer response.Body.Close()
-		body, err := httpsource.BufferBody(response, maxValuesBytes, nil)
-		if err == nil {
-			err = json.Unmarshal(body, &values)
-		}
-		return values, err
+		valuesByName, err := fetchSummaries[source.ValueSet](ctx, c.client, GatewayValuesPath, request)
+		return valuesByName[c.member.SourceName], err
 	})
 }
 

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -38,6 +40,7 @@ type siteClient struct {
 	// policy times out, hedges and repeats a request until its reply begins.
 	policy             *scheduler.Policy
 	acceptsCompression bool
+	summaryFetches     singleflight.Group
 
 	digest [sha256.Size]byte
 	// sitePool guards referenceCount.

@@ -10,7 +10,6 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
@@ -141,15 +140,6 @@ func (u *upstream) listRanges() map[string]native.GatewayRange {
 	return rangeByOrdering
 }
 
-func describeSource(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
-	ctx, cancel := context.WithTimeout(ctx, x.generation.settings.SourceTimeout)
-	defer cancel()
-	reply := x.upstream.describe()
-	if fetcher, canFetch := source.As[source.ScopeFetcher](x.upstream.connector); canFetch && x.request.NeedsCurrentScope {
-		var isCurrent bool
-		if reply.Upstream.Scope, isCurrent = fetcher.FetchScope(ctx); !isCurrent && reply.Upstream.Scope != "" {
-			return nil, source.Errorf(api.SourceUnreachable, "the gateway behind this one does not state its scope")
-		}
-	}
-	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(reply) }, nil
+func describeSource(_ context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
+	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(x.upstream.describe()) }, nil
 }

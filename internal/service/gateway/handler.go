@@ -38,13 +38,14 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 	}))
 	routes.Handle("GET /v1/sources/health", g.requireAccess(serveSourceHealth))
 	routes.Handle("POST /"+site.Path, g.requireAccess(g.serveSite))
+	routes.Handle("POST /"+native.GatewayValuesPath, g.buildSummaryHandler(listValues))
+	routes.Handle("POST /"+native.GatewayScopesPath, g.buildSummaryHandler(fetchScope))
 	for endpoint, handler := range map[string]http.Handler{
 		"search":    g.requireAccess(refuseEarlierProtocol),
 		"search/v2": g.requireAccess(refuseEarlierProtocol),
 		"count":     g.buildHandler(countMatches),
 		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
 		"content":   g.buildHandler(openContent),
-		"values":    g.buildHandler(listValues),
 		"describe":  g.buildHandler(describeSource),
 	} {
 		routes.Handle("POST /{source}/"+endpoint, handler)

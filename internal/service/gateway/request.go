@@ -21,14 +21,12 @@ var getRequestDecoder = sync.OnceValue(func() *zstd.Decoder {
 	return decoder
 })
 
-// request is the body of a request for one source. Each endpoint reads one member.
+// request is the body of a request other than a site request. Each endpoint reads one member.
 type request struct {
-	// Filter belongs to /count, ID to /record and /content, and Field to /values.
+	// Filter belongs to /count, ID to /record and /content, and Field to /_values.
 	Filter json.RawMessage `json:"filter"`
 	ID     string          `json:"id"`
 	Field  string          `json:"field"`
-	// NeedsCurrentScope asks /describe for the scope that a gateway behind this one states, instead of that of its entry.
-	NeedsCurrentScope bool `json:"current_scope"`
 }
 
 // readBody returns the decompressed body. Its *api.Problem quotes nothing of the body, since that holds search terms.

@@ -117,10 +117,10 @@ func exportSources(t *testing.T, node *engine.Engine, request api.SearchRequest)
 	return exported
 }
 
-// startSplitGateway returns the URL of a server that passes /describe to describer, and each other request to searcher.
+// startSplitGateway returns the URL of a server that passes /_scopes to describer, and each other request to searcher.
 func startSplitGateway(t *testing.T, describer, searcher http.Handler) string {
 	routes := http.NewServeMux()
-	routes.Handle("/files/describe", describer)
+	routes.Handle("/_scopes", describer)
 	routes.Handle("/", searcher)
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,8 @@ import (
 type testSite struct {
 	// directEntries are those of the sources, and entries those that the gateway has printed.
 	directEntries, entries []string
-	requestCount           atomic.Int64
+	// requestCount counts the site requests, and summaryCount all others.
+	requestCount, summaryCount atomic.Int64
 	// intercept, if set, serves the site requests of each replica in place of next.
 	intercept atomic.Pointer[func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler)]
 }
@@ -44,6 +46,9 @@ func startSite(t testing.TB, replicaCount int, directEntries ...string) *testSit
 			isSiteRequest := request.URL.Path == "/_site"
 			if isSiteRequest {
 				started.requestCount.Add(1)
+			} else {
+				started.summaryCount.Add(1)
+				time.Sleep(100 * time.Millisecond) // It stands for the round trip, during which the sources share a request.
 			}
 			if intercept := started.intercept.Load(); intercept != nil && isSiteRequest {
 				(*intercept)(replicaIndex, writer, request, opened)
@@ -106,6 +111,24 @@ func TestPageTakesOneRequestToEachSite(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSourcesOfASiteShareTheRequestsForValuesAndScopes(t *testing.T) {
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 30})
+	var entries []string
+	for index := range 8 {
+		entries = append(entries, entry+fmt.Sprintf("constants: {office: city%d}\n", index))
+	}
+	remote := startSite(t, 1, entries...)
+	node := newEngine(t, remote.entries...)
+	page := fetchPage(t, node, api.SearchRequest{Query: "office:rome"})
+	assert.Equal(t, fetchPage(t, newEngine(t, entries...), api.SearchRequest{Query: "office:rome"}).Notices, page.Notices)
+	assert.NotEmpty(t, page.Notices)
+	assert.LessOrEqual(t, remote.summaryCount.Swap(0), int64(2))
+	for _, listed := range node.FetchSources(t.Context(), engine.Caller{}).Sources {
+		assert.False(t, listed.IsScopeStale)
+	}
+	assert.LessOrEqual(t, remote.summaryCount.Load(), int64(2))
 }
 
 func TestOrderDoesNotDependOnWhichSourcesHaveAGateway(t *testing.T) {

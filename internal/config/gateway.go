@@ -18,6 +18,8 @@ type Gateway struct {
 	TLS      TLS         `yaml:"tls"`
 	Auth     GatewayAuth `yaml:"auth"`
 	LogLevel string      `yaml:"log_level"`
+	// DebugListen is as in Config.
+	DebugListen string `yaml:"debug_listen"`
 	// DrainDelay is how long the gateway keeps accepting requests after SIGTERM while /readyz fails.
 	DrainDelay  time.Duration `yaml:"drain_delay"`
 	MemoryLimit ByteSize      `yaml:"memory_limit"`
@@ -61,7 +63,7 @@ func LoadGateway(path string) (*Gateway, error) {
 		return nil, err
 	}
 	shared := Config{
-		Listen: g.Listen, TLS: g.TLS, LogLevel: g.LogLevel, DrainDelay: g.DrainDelay,
+		Listen: g.Listen, DebugListen: g.DebugListen, TLS: g.TLS, LogLevel: g.LogLevel, DrainDelay: g.DrainDelay,
 		MemoryLimit: int64(g.MemoryLimit), SourceTimeout: g.SourceTimeout,
 	}
 	if err := cmp.Or(shared.validateProcess(root), g.validate(root), shared.decodeSources(root.find("sources"))); err != nil {

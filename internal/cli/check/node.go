@@ -21,7 +21,7 @@ func (r *Report) checkNode(settings *config.Config) {
 	if path := settings.AuditLog; path != "" && path != config.AuditLogStdout && (isDirectory(path) || !isDirectory(filepath.Dir(path))) {
 		r.Findings.addFault("", "audit_log", "audit_log %s is not a file in an existing directory", path)
 	}
-	if _, err := settings.ResolveDebugAddress(); err != nil {
+	if _, err := config.ResolveDebugAddress(settings.DebugListen); err != nil {
 		r.Findings.addFault("", "debug_listen", "%v", err)
 	}
 }

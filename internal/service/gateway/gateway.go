@@ -100,6 +100,11 @@ func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileS
 	if g.gate, err = admission.New(g.registry); err != nil {
 		return err
 	}
+	stopDebugServer, err := daemon.StartDebugServer(first.settings.DebugListen, g.logger)
+	if err != nil {
+		return err
+	}
+	defer stopDebugServer()
 	listener, err := net.Listen("tcp", first.settings.Listen)
 	if err != nil {
 		return err

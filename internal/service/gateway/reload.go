@@ -44,8 +44,8 @@ func (g *Gateway) rebuildGeneration(configPath string, previous *generation, fil
 	if (settings.TLS == config.TLS{}) != (previous.settings.TLS == config.TLS{}) {
 		return nil, errors.New("adding or removing tls requires a restart")
 	}
-	if settings.MemoryLimit != previous.settings.MemoryLimit {
-		g.logger.Warn("a change of listen or memory_limit takes effect at the next restart")
+	if settings.MemoryLimit != previous.settings.MemoryLimit || settings.DebugListen != previous.settings.DebugListen {
+		g.logger.Warn("a change of listen, debug_listen or memory_limit takes effect at the next restart")
 	}
 	// The access rules are checked against the address that is being served.
 	settings.Listen, settings.MemoryLimit = previous.settings.Listen, previous.settings.MemoryLimit

@@ -18,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/people"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/service/auth"
+	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/server"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -45,7 +46,7 @@ type generation struct {
 }
 
 // buildGeneration reuses the parts of previous whose settings are unchanged. It records in files what it has read.
-func (n *node) buildGeneration(settings *config.Config, previous *generation, files fileSet) (*generation, error) {
+func (n *node) buildGeneration(settings *config.Config, previous *generation, files daemon.FileSet) (*generation, error) {
 	if settings.Auth.Mode == config.AuthModeNone && !n.listenAddress.IP.IsLoopback() && !n.options.AllowUnauthenticatedNetwork {
 		return nil, fmt.Errorf("auth.mode is none, so every host that reaches %s could read every source; "+
 			"listen on a loopback address, use mode oidc, or pass --allow-unauthenticated-network", n.initialConfig.Listen)
@@ -69,12 +70,12 @@ func (n *node) buildGeneration(settings *config.Config, previous *generation, fi
 	return g, nil
 }
 
-func (g *generation) loadKeys(files fileSet) (err error) {
-	g.keys, err = token.LoadKeyRing(files.add(g.config.TokenKeyFile))
+func (g *generation) loadKeys(files daemon.FileSet) (err error) {
+	g.keys, err = token.LoadKeyRing(files.Add(g.config.TokenKeyFile))
 	if err != nil || g.config.TLS.CertFile == "" {
 		return err
 	}
-	certificate, err := tls.LoadX509KeyPair(files.add(g.config.TLS.CertFile), files.add(g.config.TLS.KeyFile))
+	certificate, err := tls.LoadX509KeyPair(files.Add(g.config.TLS.CertFile), files.Add(g.config.TLS.KeyFile))
 	if err != nil {
 		return fmt.Errorf("load tls.cert_file and tls.key_file: %w", err)
 	}
@@ -112,12 +113,12 @@ func (g *generation) buildAccess(previous *generation) (err error) {
 	return err
 }
 
-func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (err error) {
+func (g *generation) buildEngine(n *node, previous *generation, files daemon.FileSet) (err error) {
 	environment := source.Environment{FleetSize: g.config.FleetSize, HasPeers: g.config.Peers.IsSet(), Timeout: g.config.SourceTimeout}
 	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(n.initialConfig.MemoryLimit, environment.HasPeers)
 	options := engine.Options{Keys: g.keys, Limiter: n.limiter}
 	if g.config.PeopleFile != "" {
-		if options.People, err = people.Load(files.add(g.config.PeopleFile)); err != nil {
+		if options.People, err = people.Load(files.Add(g.config.PeopleFile)); err != nil {
 			return err
 		}
 	}
@@ -130,7 +131,7 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 				return err
 			}
 		}
-		files.merge(opened.files)
+		files.Merge(opened.files)
 		g.sourceByName[settings.Name] = opened
 		options.Sources = append(options.Sources, &opened.Source)
 		if opened.fleetSource != nil {
@@ -142,7 +143,7 @@ func (g *generation) buildEngine(n *node, previous *generation, files fileSet) (
 	if err != nil {
 		return err
 	}
-	catalogPath := files.add(catalog.GetPath(n.options.ConfigPath))
+	catalogPath := files.Add(catalog.GetPath(n.options.ConfigPath))
 	if options.Catalog, err = catalog.Load(catalogPath); err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options) error {
 	daemon.HandleBrokenPipes()
 	n := &node{options: options}
 	n.logger = daemon.NewLogger(options.LogOutput, &n.logLevel)
-	files := fileSet{}
+	files := daemon.FileSet{}
 	if err := n.initialize(files); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer listener.Close()
-	stopDebugServer, err := n.startDebugServer()
+	stopDebugServer, err := daemon.StartDebugServer(n.initialConfig.DebugListen, n.logger)
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func Run(ctx context.Context, options Options) error {
 }
 
 // initialize builds the first generation and the server, and records in files what it has read.
-func (n *node) initialize(files fileSet) (err error) {
+func (n *node) initialize(files daemon.FileSet) (err error) {
 	n.initialConfig, err = n.loadConfig(files)
 	if err != nil {
 		return err
@@ -131,8 +131,8 @@ func (n *node) initialize(files fileSet) (err error) {
 	return nil
 }
 
-func (n *node) loadConfig(files fileSet) (*config.Config, error) {
-	loaded, err := config.Load(files.add(n.options.ConfigPath))
+func (n *node) loadConfig(files daemon.FileSet) (*config.Config, error) {
+	loaded, err := config.Load(files.Add(n.options.ConfigPath))
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +155,7 @@ func (n *node) buildRegistry() *prometheus.Registry {
 }
 
 // serve returns after the drain, or when the listener fails.
-func (n *node) serve(ctx context.Context, listener net.Listener, files fileSet) error {
+func (n *node) serve(ctx context.Context, listener net.Listener, files daemon.FileSet) error {
 	ctx, cancel := context.WithCancel(ctx)
 	watcherDone := make(chan struct{})
 	defer func() {

@@ -5,74 +5,19 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"maps"
-	"os"
 	"slices"
-	"time"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/service/daemon"
 )
 
-// pollInterval is the period at which files are compared. Polling contents, unlike inotify, also sees the symlink
-// swap with which Kubernetes updates a mounted Secret, and changes on a network file system.
-const pollInterval = 500 * time.Millisecond
-
-// fileSet maps a path to the SHA-256 of its content. A file that cannot be read counts as empty.
-type fileSet map[string][sha256.Size]byte
-
-// add records the present content of a regular file, and returns path. A pipe, such as /dev/stdin, is skipped
-// because it can be read only once. The first record of a path stays, so that a later reader hides no change.
-func (f fileSet) add(path string) string {
-	if _, isRecorded := f[path]; isRecorded {
-		return path
-	}
-	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
-		content, _ := os.ReadFile(path)
-		f[path] = sha256.Sum256(content)
-	}
-	return path
-}
-
-// merge adds the records of later whose paths f lacks.
-func (f fileSet) merge(later fileSet) {
-	for path, hash := range later {
-		if _, isRecorded := f[path]; !isRecorded {
-			f[path] = hash
-		}
-	}
-}
-
-func (f fileSet) reread() fileSet {
-	current := make(fileSet, len(f))
-	for path := range f {
-		current.add(path)
-	}
-	return current
-}
-
 // watchFiles reloads on request, and when a file differs from loaded, until ctx is done.
-func (n *node) watchFiles(ctx context.Context, loaded fileSet) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	var previousPoll fileSet
+func (n *node) watchFiles(ctx context.Context, loaded daemon.FileSet) {
 	retired := make(chan struct{})
 	close(retired)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.options.Reload:
-		case <-ticker.C:
-			// Two polls must agree, because the first half of a file that is being written can be valid.
-			poll := loaded.reread()
-			isStable := maps.Equal(poll, previousPoll)
-			previousPoll = poll
-			if !isStable || maps.Equal(poll, loaded) {
-				continue
-			}
-		}
-		loaded = fileSet{}
+	for loaded.WaitForChange(ctx, n.options.Reload) {
+		loaded = daemon.FileSet{}
 		previous := n.current.Load()
 		if previous.backend.AuditLog != nil {
 			previous.backend.AuditLog.MarkRotated() // It serves the requests in flight, and all others if the reload fails.
@@ -91,7 +36,7 @@ func (n *node) watchFiles(ctx context.Context, loaded fileSet) {
 }
 
 // rebuildGeneration reads the files again and warms the new connectors.
-func (n *node) rebuildGeneration(ctx context.Context, previous *generation, files fileSet) (*generation, error) {
+func (n *node) rebuildGeneration(ctx context.Context, previous *generation, files daemon.FileSet) (*generation, error) {
 	settings, err := n.loadConfig(files)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -25,7 +26,7 @@ type openSource struct {
 	// fleetSource is nil on a node without peers.
 	fleetSource *fleet.Source
 	// files holds the credentials and certificates that the connector has read.
-	files       fileSet
+	files       daemon.FileSet
 	stopWarming context.CancelFunc
 
 	watcher     *health.Watcher
@@ -35,13 +36,13 @@ type openSource struct {
 
 // newOpenSource records the connector's files in files even if it fails, so that repairing one causes a reload.
 // previous is the source of that name that it replaces, or nil.
-func (n *node) newOpenSource(settings *config.Source, environment source.Environment, previous *openSource, files fileSet) (*openSource, error) {
-	opened := &openSource{settingsDigest: settings.ComputeDigest(), environment: environment, files: fileSet{}}
+func (n *node) newOpenSource(settings *config.Source, environment source.Environment, previous *openSource, files daemon.FileSet) (*openSource, error) {
+	opened := &openSource{settingsDigest: settings.ComputeDigest(), environment: environment, files: daemon.FileSet{}}
 	// A file is hashed before the connector reads it, so that one that is replaced meanwhile differs at the next poll.
-	settings.BeforeFileRead = func(path string) { opened.files.add(path) }
+	settings.BeforeFileRead = func(path string) { opened.files.Add(path) }
 	connector, err := registry.Open(settings, environment)
 	settings.BeforeFileRead = nil
-	files.merge(opened.files)
+	files.Merge(opened.files)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +70,7 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 func (s *openSource) describeInputs(settings *config.Source) string {
 	inputs := fmt.Appendf(nil, "%+v", s.environment)
 	// The connector may hold either version of a file that was replaced while it was opened.
-	filesAfterOpen := s.files.reread()
+	filesAfterOpen := s.files.Reread()
 	for _, path := range settings.ListResolvedPaths() {
 		inputs = fmt.Appendf(inputs, " %x %x", s.files[path], filesAfterOpen[path])
 	}
@@ -80,7 +81,7 @@ func (s *openSource) describeInputs(settings *config.Source) string {
 }
 
 func (s *openSource) isCurrent(settings *config.Source, environment source.Environment) bool {
-	return s.settingsDigest == settings.ComputeDigest() && s.environment == environment && maps.Equal(s.files, s.files.reread())
+	return s.settingsDigest == settings.ComputeDigest() && s.environment == environment && maps.Equal(s.files, s.files.Reread())
 }
 
 // startWarming returns false if the connector has no pool to warm, or if it is warm already.

@@ -22,8 +22,8 @@ func newCatalogCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "catalog --config FILE",
 		Short: "Create or update the source catalog, which searches of more than about 120 sources need",
-		Long: "Create or update the source catalog beside FILE. It contacts no source. Run it after each change of the sources,\n" +
-			"give the result to every node, and keep it as long as bookmarks are in use.",
+		Long: "Create or update the source catalog beside FILE. It contacts no source. Run it after each change\n" +
+			"of the sources, give the result to every node, and keep it as long as bookmarks are in use.",
 		Example: "  fedsearch catalog --config fedsearch.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -64,14 +64,16 @@ func updateCatalog(configPath string, output io.Writer) error {
 	}
 	difference := earlier.Compare(profileByName)
 	_, err = fmt.Fprintf(output, "%s now has revision %d with %d sources: %d added, %d changed, %d retired\n", path,
-		updated.GetLatest().Number, len(profileByName), len(difference.Added), len(difference.Changed), len(difference.Retired))
+		updated.GetLatest().Number, len(profileByName),
+		len(difference.Added), len(difference.Changed), len(difference.Retired))
 	return err
 }
 
 func describeSources(settings *config.Config) (map[string]*plan.Profile, error) {
 	profileByName := make(map[string]*plan.Profile, len(settings.Sources))
+	environment := source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout}
 	for index := range settings.Sources {
-		connector, err := registry.Open(&settings.Sources[index], source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout})
+		connector, err := registry.Open(&settings.Sources[index], environment)
 		if err != nil {
 			return nil, err
 		}

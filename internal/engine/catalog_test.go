@@ -97,6 +97,7 @@ type changedFederation struct {
 }
 
 func runChangedFederations(t *testing.T, check func(*testing.T, *changedFederation)) {
+	skipLongWalks(t)
 	for _, order := range allOrders[:2] {
 		t.Run(string(order), func(t *testing.T) {
 			t.Parallel()
@@ -264,6 +265,7 @@ func TestTermReportOfALargeSearchReadsTheFieldsOfItsTerms(t *testing.T) {
 }
 
 func TestCountOfAThousandSourcesContinuesFromACheckpoint(t *testing.T) {
+	skipLongWalks(t)
 	for _, order := range allOrders[:2] {
 		t.Run(string(order), func(t *testing.T) {
 			t.Parallel()
@@ -290,6 +292,7 @@ func TestCountOfAThousandSourcesContinuesFromACheckpoint(t *testing.T) {
 
 // TestMaxSourceCountsWithACatalog asserts the figures that docs/catalog.md states.
 func TestMaxSourceCountsWithACatalog(t *testing.T) {
+	skipLongWalks(t)
 	t.Parallel()
 	seekable, sequential := newNamedSources(1000, 0, makeSeekable(24)), newNamedSources(1000, 0, func(*testSource) {})
 	open := func(sequentialCount int, text string, order api.Order) (*openedWalk, error) {

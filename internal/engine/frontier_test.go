@@ -22,6 +22,7 @@ var mixedShape = federationShape{
 }
 
 func TestThousandSourcesGiveTheReferenceOrder(t *testing.T) {
+	skipLongWalks(t)
 	withSequential, allSequential, allScanned := mixedShape, mixedShape, mixedShape
 	withSequential.sequentialCount, allSequential.sequentialCount, allScanned.scannedShare = 20, 1000, 1
 	for name, current := range map[string]struct {
@@ -99,6 +100,7 @@ func TestFrontierContinuesAfterASourceLosesItsRanges(t *testing.T) {
 }
 
 func TestExportOfAThousandSourcesContinuesFromEachCheckpoint(t *testing.T) {
+	skipLongWalks(t)
 	for _, order := range allOrders {
 		t.Run(string(order), func(t *testing.T) {
 			t.Parallel()
@@ -129,6 +131,7 @@ func TestExportOfAThousandSourcesContinuesFromEachCheckpoint(t *testing.T) {
 
 // The rows of each scan exceed what a page may consume, and many of them tie.
 func TestScansOfManySourcesAdvance(t *testing.T) {
+	skipLongWalks(t)
 	t.Parallel()
 	shape := federationShape{sourceCount: 300, rowCount: 450_000, scannedShare: 1, matchlessShare: 0.99, datedShare: 0.5, hasEqualSizes: true}
 	sources, node := newLargeFederation(t, shape, 1)
@@ -183,6 +186,7 @@ func pickSources(random *rand.Rand, sources []*testSource, count int) (picked []
 }
 
 func TestRowsOfAFailedSiteAndThirtyOtherSourcesComeLaterOnce(t *testing.T) {
+	skipLongWalks(t)
 	for name, text := range map[string]string{"short query": matchQuery, "100 addresses": buildAddressQuery()} {
 		for _, order := range allOrders {
 			t.Run(name+", "+string(order), func(t *testing.T) {
@@ -225,6 +229,7 @@ func findLongestQuery(node *Engine, request api.SearchRequest) string {
 }
 
 func TestFailedSourcesBeyondTheSizeOfATokenAreRefusedByName(t *testing.T) {
+	skipLongWalks(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		sources, node := newLargeFederation(t, federationShape{sourceCount: 1000, rowCount: 3000, hasEqualSizes: true}, 6)
@@ -287,9 +292,7 @@ func measureResumes(t *testing.T, shape federationShape, request api.SearchReque
 
 // With -v this prints the figures of journal/decisions/frontier.md.
 func TestResumeOfManySourcesAsksFewOfThemOnce(t *testing.T) {
-	if testing.Short() {
-		t.Skip("reads 2,800 pages of up to 1,000 sources; scripts/test runs it without the race detector")
-	}
+	skipLongWalks(t)
 	const pageCount, rowCount = 200, 300_000
 	for name, shape := range map[string]federationShape{
 		"Zipf":          {sourceCount: 1000, rowCount: rowCount},

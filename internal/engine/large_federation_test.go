@@ -91,6 +91,14 @@ func generateWorkingTimes(random *rand.Rand, count int) []time.Time {
 	return times
 }
 
+// skipLongWalks leaves a test to the run of scripts/test that has no race detector.
+func skipLongWalks(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("reads many pages of hundreds of sources")
+	}
+}
+
 // updateCatalog returns earlier, which may be nil, with the present settings of sources, as a node reads it from its file.
 func updateCatalog(t testing.TB, earlier *catalog.Catalog, sources []*testSource) *catalog.Catalog {
 	t.Helper()

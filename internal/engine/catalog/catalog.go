@@ -76,11 +76,13 @@ func (c *Catalog) CheckDigest(number int, digest []byte) error {
 	case c == nil:
 		return fmt.Errorf("%w: it has revision %d, and this node has no catalog from `%s`", ErrTooOld, number, Command)
 	case !bytes.HasPrefix(digest, c.revisions[0].digest[:originBytes]):
-		return errors.New("it belongs to another source catalog: this node's catalog was created anew, or for another deployment")
+		return errors.New("it belongs to another source catalog: " +
+			"this node's catalog was created anew, or for another deployment")
 	case number > len(c.revisions):
 		return fmt.Errorf("%w: it has revision %d, and this node has %d", ErrTooOld, number, len(c.revisions))
 	case !bytes.Equal(digest, c.GetDigest(number)):
-		return fmt.Errorf("it belongs to another revision %d of the source catalog: two copies of the file were updated separately", number)
+		return fmt.Errorf("it belongs to another revision %d of the source catalog: "+
+			"two copies of the file were updated separately", number)
 	}
 	return nil
 }
@@ -94,7 +96,8 @@ func (c *Catalog) appendRevision(changes []change, encodedChanges []byte) *Revis
 		previousDigest = revision.previous.digest[:]
 	}
 	revision.digest = sha256.Sum256(slices.Concat(previousDigest, encodedChanges))
-	revision.getMembers, revision.getShapeOrder = sync.OnceValue(revision.listMembers), sync.OnceValue(revision.sortByShape)
+	revision.getMembers = sync.OnceValue(revision.listMembers)
+	revision.getShapeOrder = sync.OnceValue(revision.sortByShape)
 	for _, each := range changes {
 		if _, isKnown := c.entryByName[each.Name]; !isKnown {
 			c.entryByName[each.Name] = entry{id: each.ID, firstRevision: revision.Number}

@@ -73,7 +73,8 @@ func Parse(text []byte) (*Catalog, error) {
 		if err := errors.Join(json.Compact(&compacted, each.Changes), json.Unmarshal(each.Changes, &changes)); err != nil {
 			return nil, fmt.Errorf("revision %d is damaged: %w", index+1, err)
 		}
-		if revision := parsed.appendRevision(changes, compacted.Bytes()); hex.EncodeToString(revision.digest[:]) != each.Digest {
+		revision := parsed.appendRevision(changes, compacted.Bytes())
+		if hex.EncodeToString(revision.digest[:]) != each.Digest {
 			return nil, fmt.Errorf("revision %d is damaged: its digest does not match its changes", index+1)
 		}
 	}

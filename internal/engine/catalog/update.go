@@ -48,7 +48,9 @@ func (c *Catalog) Update(profileByName map[string]*plan.Profile) (*Catalog, erro
 		updated.revisions, updated.entryByName = slices.Clip(c.revisions), maps.Clone(c.entryByName)
 	}
 	changes, lastID := []change{}, len(updated.entryByName)
-	for _, name := range slices.Sorted(slices.Values(slices.Concat(difference.Added, difference.Changed, difference.Retired))) {
+	names := slices.Concat(difference.Added, difference.Changed, difference.Retired)
+	slices.Sort(names)
+	for _, name := range names {
 		id := updated.entryByName[name].id
 		if id == 0 {
 			lastID++

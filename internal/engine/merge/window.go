@@ -49,7 +49,8 @@ func (w *Walk) requestWaitingSources(forecast *turnForecast) {
 			openingCount++
 		}
 	}
-	requestCount := int(waitingSourceMargin * float64(min(openingCount, forecast.rowCount)*endedCount) / float64(startedCount+1))
+	expectedCount := float64(min(openingCount, forecast.rowCount)*endedCount) / float64(startedCount+1)
+	requestCount := int(waitingSourceMargin * expectedCount)
 	for index := 0; index < len(w.isSlotless) && requestCount > 0; index++ {
 		if w.isSlotless[index] && !w.inputs[index].hasFailed {
 			requestCount--

@@ -72,9 +72,11 @@ func NewProfile(connector source.Connector) *Profile {
 		HasPreciseTimes: supportsPreciseTimes(&capabilities), FileLimit: normalizeFileLimit(capabilities.FileLimit),
 	}
 	for _, field := range capabilities.Schema {
-		profile.Fields = append(profile.Fields, profileField{field.Name, uint8(field.Type), uint8(field.Pushdown), uint8(field.Traits)})
+		profile.Fields = append(profile.Fields,
+			profileField{field.Name, uint8(field.Type), uint8(field.Pushdown), uint8(field.Traits)})
 	}
-	shape, _ := json.Marshal([]any{profile.Fields, capabilities.AppliesWholeFilter, capabilities.ConjunctionsOnly}) // These types always encode.
+	// These types always encode.
+	shape, _ := json.Marshal([]any{profile.Fields, capabilities.AppliesWholeFilter, capabilities.ConjunctionsOnly})
 	if capabilities.PushesByField {
 		shape = append(shape, " by field"...)
 	}
@@ -173,7 +175,8 @@ func (p *Profile) FindChoice(walkPlan *Plan, planned *Source) (choice Choice, is
 		}
 	}
 	for ; ; choice.MethodIndex++ {
-		if method := p.findMethod(walkPlan.GetSourceOrder(), choice.MethodIndex); method == nil || method.getMethod() == planned.Method {
+		method := p.findMethod(walkPlan.GetSourceOrder(), choice.MethodIndex)
+		if method == nil || method.getMethod() == planned.Method {
 			return choice, method != nil
 		}
 	}

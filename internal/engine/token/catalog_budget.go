@@ -91,8 +91,8 @@ func (t *Token) checkCatalogRoom() error {
 
 // renewInCatalog is RenewSource for a walk with a catalog.
 func (t *Token) renewInCatalog(index int, candidates []plan.Source) error {
-	renewed := candidates[0]
-	if seekableIndex := slices.IndexFunc(candidates, isSeekable); t.Plan.Order != api.OrderInterleave && seekableIndex >= 0 {
+	renewed, seekableIndex := candidates[0], slices.IndexFunc(candidates, isSeekable)
+	if t.Plan.Order != api.OrderInterleave && seekableIndex >= 0 {
 		renewed = candidates[seekableIndex]
 	}
 	choice, isFound := t.directory.findChoice(t.Plan, &renewed)

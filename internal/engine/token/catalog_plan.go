@@ -121,7 +121,9 @@ func (r *textReader) readCatalogPlan(walkPlan *plan.Plan, directory *Directory) 
 }
 
 // restoreSources sets the sources of walkPlan and of c, and reports whether there are any and all are valid.
-func (c *catalogPlan) restoreSources(walkPlan *plan.Plan, codes []int, values []catalogSource, directory *Directory) bool {
+func (c *catalogPlan) restoreSources(
+	walkPlan *plan.Plan, codes []int, values []catalogSource, directory *Directory,
+) bool {
 	sourceCount := 0
 	for _, code := range codes {
 		sourceCount += min(code, 1)

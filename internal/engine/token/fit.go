@@ -70,7 +70,8 @@ type fitting struct {
 // row.
 func (t *Token) fit(buffer []byte, state *merge.State) (*fitting, error) {
 	const minSourceWidth = 40
-	if state.HasFrontier || t.Plan.UsesCatalog && t.allowsFrontier() && minSourceWidth*len(state.Sources) > maxPayloadWidth {
+	isTooLarge := t.Plan.UsesCatalog && minSourceWidth*len(state.Sources) > maxPayloadWidth
+	if state.HasFrontier || isTooLarge && t.allowsFrontier() {
 		return t.fitFrontier(buffer, state)
 	}
 	f := &fitting{token: t, state: *state, original: state, payload: buffer}
@@ -99,7 +100,8 @@ func (f *fitting) fitContinuations() bool {
 		return f.reduce(iterator.DetailGuarded, f.hasReservedCursor) || f.reduce(iterator.DetailMinimal, f.hasReservedCursor)
 	}
 	// The source whose turn it is keeps its cursor to the last, so that the walk advances at any depth.
-	return f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) || f.writeFloorLevels()
+	return f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) ||
+		f.writeFloorLevels()
 }
 
 // writeFullDetail reports whether the payload fits without lowering a detail. The histories of the sources without a
@@ -110,7 +112,7 @@ func (f *fitting) writeFullDetail() bool {
 	}
 	var indexes []int
 	for index := range f.state.Sources {
-		if f.hasOwnContinuation(index) && f.getDetail(index) == iterator.DetailFull && !f.token.Plan.Sources[index].Method.HasKey {
+		if f.hasOwnContinuation(index) && f.getDetail(index) == iterator.DetailFull && !f.hasKey(index) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -224,7 +226,7 @@ func (f *fitting) reduceTurn() bool {
 func (f *fitting) alignRowCounts() bool {
 	for index := range f.state.Sources {
 		shape, count, _ := splitContinuation(&f.state.Sources[index].Continuation)
-		isReplaceable := shape.hasCount && count > 0 && count < 1<<maxRowCountWidth && !f.token.Plan.Sources[index].Method.HasKey
+		isReplaceable := shape.hasCount && count > 0 && count < 1<<maxRowCountWidth && !f.hasKey(index)
 		if !isReplaceable || count == f.state.Sources[index].RowCount {
 			continue
 		}
@@ -236,6 +238,8 @@ func (f *fitting) alignRowCounts() bool {
 	}
 	return false
 }
+
+func (f *fitting) hasKey(index int) bool { return f.token.Plan.Sources[index].Method.HasKey }
 
 func (f *fitting) hasReservedCursor(index int) bool {
 	return f.token.Plan.Sources[index].Method.Class != iterator.ClassSeekable

@@ -58,8 +58,9 @@ func (c *stateCodec) codeRoles(state *merge.State) {
 			roles[index] = stated
 		}
 	}
-	restarted := c.codeIndexes(func(index int) bool { return roles[index] <= roleBehind && state.Sources[index].IsRestarted })
-	timedOut := c.codeIndexes(func(index int) bool { return roles[index] <= roleBehind && state.Sources[index].HasTimedOut })
+	hasOnlyBound := func(index int) bool { return roles[index] <= roleBehind }
+	restarted := c.codeIndexes(func(index int) bool { return hasOnlyBound(index) && state.Sources[index].IsRestarted })
+	timedOut := c.codeIndexes(func(index int) bool { return hasOnlyBound(index) && state.Sources[index].HasTimedOut })
 	if c.Reader == nil {
 		return
 	}

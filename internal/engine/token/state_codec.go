@@ -47,7 +47,9 @@ type stateCodec struct {
 }
 
 func newStateCodec(codec *bitstream.Codec, walkPlan *plan.Plan, selected level) *stateCodec {
-	return &stateCodec{continuationCodec: continuationCodec{KeyCodec: KeyCodec{Codec: codec}}, plan: walkPlan, level: selected}
+	created := &stateCodec{plan: walkPlan, level: selected}
+	created.Codec = codec
+	return created
 }
 
 // codeState writes or reads state. Writing rounds the estimates of state, but not those of its sources.

@@ -67,7 +67,7 @@ func (c Continuation) Shorten(detail Detail) Continuation {
 	case kind == KindGatewayCursor:
 		c.Position, c.Hint = shortenGatewayPosition(&c, detail), ""
 	case kind == KindKeyset:
-		c.Hint = shortenKeysetHint(c.Hint, detail)
+		c.Position, c.Hint = shortenKeysetPosition(c.Position, detail), shortenKeysetHint(c.Hint, detail)
 	case kind == KindKeyed:
 		c.Position, c.Hint = shortenKeyedPosition(&c, detail), shortenHint(&c, detail)
 	case kind == KindKeyless:
@@ -97,7 +97,9 @@ func shortenGatewayPosition(stored *Continuation, detail Detail) string {
 // DetailMinimal. maxCursorBytes and maxIDBytes are those that the source declares.
 func GetMaxBytes(method Method, detail Detail, maxCursorBytes, maxIDBytes int) int {
 	switch {
-	case method.Class == ClassKeyset && detail >= DetailGuarded:
+	case method.Class == ClassKeyset && detail == DetailGuarded:
+		return maxKeysetPositionBytes + digestBytes
+	case method.Class == ClassKeyset && detail == DetailMinimal:
 		return maxKeysetPositionBytes
 	case method.Class == ClassKeyset:
 		return maxKeysetPositionBytes + 1 + maxCursorBytes

@@ -173,8 +173,9 @@ func (p *keyedPosition) shorten(detail Detail) {
 
 func (p *keyedPosition) encode() string {
 	stored := *p
-	if p.tieCount <= 1 { // If the only tie is deleted, no other was consumed.
-		stored.lastID, stored.isRunChecked = "", false
+	stored.isRunChecked = p.isRunChecked && p.tieCount > 1
+	if p.tieCount == 0 {
+		stored.lastID = ""
 	}
 	if p.tieCount <= firstTieEpochLength {
 		stored.maxRank = 0

@@ -89,7 +89,9 @@ func (p *keyedProof) clone() proof { return new(*p) }
 
 func (p *keyedProof) encodePosition() (Key, string) {
 	stored := p.keyedPosition
-	if p.getKeptOrders() == 0 || len(p.lastID) > cursorpack.MaxLength {
+	// A single tie needs its id only to be compared with the row after its own cursor.
+	needsID := p.tieCount > 1 || p.rules.HasStableCursors() && !p.rules.hasFixedTies && !p.canReopen()
+	if !needsID || p.getKeptOrders() == 0 || len(p.lastID) > cursorpack.MaxLength {
 		stored.lastID = ""
 	}
 	stored.prefersID = p.rules.seeks && len(stored.lastID) <= maxPreferredIDBytes

@@ -15,6 +15,9 @@ type KeysetIterator struct {
 	// cursor follows the last reply. missingCount consumed rows lie between it and the position.
 	cursor       source.Cursor
 	missingCount int64
+	// passedDigest is that of the rows that a search has passed, which are all before cursor if it startsAtFirstRow.
+	passedDigest     uint32
+	startsAtFirstRow bool
 	// lastRow, if hasLastRow, is the last row of the batches so far.
 	lastRow                   ScannedRow
 	hasLastRow, needsReversal bool
@@ -29,7 +32,7 @@ func NewKeysetIterator(contract *Contract, start Start) (*KeysetIterator, error)
 	if stored := &start.Continuation; stored.Position != "" {
 		var isValid bool
 		created.position, isValid = decodeKeysetPosition(stored.Position)
-		created.missingCount = created.position.rowCount
+		created.missingCount, created.startsAtFirstRow = created.position.rowCount, stored.Hint == ""
 		if isValid && stored.Hint != "" {
 			created.cursor.Value, created.missingCount, _, isValid = decodeKeysetHint(stored.Hint)
 			created.cursor.Valid = true
@@ -65,24 +68,54 @@ func (k *KeysetIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	if err := k.checkCursors(reply); err != nil {
 		return nil, err
 	}
-	cut := int(min(k.missingCount, int64(len(reply.Rows))))
-	k.missingCount -= int64(cut)
-	switch {
-	case k.missingCount > 0 && reply.NextCursor.Valid:
-		k.cursor = reply.NextCursor
-		return k.newSearchBatch(), nil
-	case k.missingCount > 0, cut > 0 && uint16(reply.Rows[cut-1].Hash) != k.position.anchor:
-		// Rows before the position have changed, and nothing shows which of the others were consumed.
-		k.position, k.cursor, k.missingCount = keysetPosition{marksRows: true}, source.Cursor{}, 0
-		return k.newSearchBatch(), nil
-	case cut > 0:
-		k.cursor = source.NewCursor(reply.Rows[cut-1].Cursor)
+	cut, isFound := 0, true
+	if k.missingCount > 0 {
+		if cut, isFound = k.locate(reply); !isFound {
+			return k.newSearchBatch(), nil
+		}
 	}
 	batch, err := k.buildBatch(reply, cut)
 	if err == nil {
 		k.progress.AddBatch(batch)
 	}
 	return batch, err
+}
+
+// locate returns the number of the rows of reply that were consumed. If the position is not among them, it moves the
+// cursor past them, or the position to the start of the stream.
+func (k *KeysetIterator) locate(reply *Reply) (cut int, isFound bool) {
+	rows, position := reply.Rows, &k.position
+	if k.missingCount > int64(len(rows)) && reply.NextCursor.Valid {
+		k.missingCount, k.cursor = k.missingCount-int64(len(rows)), reply.NextCursor
+		k.passedDigest = addRowsToDigest(k.passedDigest, rows)
+		return 0, false
+	}
+	cut, k.missingCount = int(k.missingCount), 0
+	hasDigest := k.startsAtFirstRow && position.digest != unknownDigest
+	getDigest := func(count int) uint32 { return addRowsToDigest(k.passedDigest, rows[:count]) }
+	switch {
+	case cut <= len(rows) && uint16(rows[cut-1].Hash) == position.anchor && (!hasDigest || getDigest(cut) == position.digest):
+	case hasDigest && cut > 1 && cut-1 <= len(rows) && uint16(getDigest(cut-1))+position.anchor == uint16(position.digest):
+		cut-- // Only the anchor was deleted.
+		position.rowCount, position.anchor, position.digest = position.rowCount-1, uint16(rows[cut-1].Hash), getDigest(cut)
+	default:
+		k.restart(rows)
+		return 0, false
+	}
+	k.cursor = source.NewCursor(rows[cut-1].Cursor)
+	return cut, cut >= reply.RetainedStart
+}
+
+// restart moves the position to the start, since an unread row may have moved before the anchor, as a mail does to an
+// earlier folder. The marks end with the anchor if rows hold it.
+func (k *KeysetIterator) restart(rows []ScannedRow) {
+	restarted := keysetPosition{marksRows: true}
+	for index := 0; index < len(rows) && !k.position.marksRows; index++ {
+		if uint16(rows[index].Hash) == k.position.anchor {
+			restarted.marksEnd = addToDigest(0, rows[index].Hash)
+		}
+	}
+	k.position, k.cursor = restarted, source.Cursor{}
 }
 
 // checkCursors returns an error if reply has the cursor of its request.
@@ -118,13 +151,14 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 		}
 	}
 	batch.Matches, batch.UnreadRows = reply.cutMatches(cut, cut+len(rows))
+	markedCount, _ := k.position.countMarkedRows(rows)
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
-		match.Key, match.MayRepeat = rows[match.Index].Key, match.MayRepeat || k.position.marksRows
+		match.Key, match.MayRepeat = rows[match.Index].Key, match.MayRepeat || match.Index < markedCount
 	}
 	for index := range batch.UnreadRows {
 		row := &batch.UnreadRows[index]
-		row.MayRepeat = row.MayRepeat || k.position.marksRows
+		row.MayRepeat = row.MayRepeat || row.Index < markedCount
 	}
 	if k.needsReversal && len(batch.Matches) > 0 {
 		first := batch.Matches[0].Index

@@ -5,34 +5,71 @@ import "encoding/binary"
 // keysetPosition says which rows of a keyset were consumed, for the case that a token drops the cursor.
 type keysetPosition struct {
 	rowCount int64
-	// anchor holds the low bits of the hash of the last consumed row.
+	// anchor holds the low bits of the hash of the last consumed row. digest is that of all, or unknownDigest.
 	anchor uint16
-	// marksRows is true once the stream has started again. All its rows are then marked.
+	digest uint32
+	// marksRows is true once the stream has started again. Its rows are then marked up to the one with the digest
+	// marksEnd, or to the end if that is unknownDigest.
 	marksRows bool
+	marksEnd  uint32
 }
 
+// A Position is the Kind with these flags, the row count as a varint, the anchor, and the digests that the flags name.
 const (
-	// A Position is the Kind with keysetMarksFlag, the row count as a varint, and the anchor.
-	keysetMarksFlag        = 0x08
+	keysetMarksRows = 1 << (3 + iota)
+	keysetHasDigest
+	keysetHasMarksEnd
+
+	// maxKeysetPositionBytes bounds a Position without those digests.
 	maxKeysetPositionBytes = 1 + 4 + 2
+	// maxKeysetDigestRows is the count up to which a Position has a digest. A token keeps the cursor of a deeper one.
+	maxKeysetDigestRows = 1000
 )
 
+// countMarkedRows returns the number of the first of rows, which follow p, that may have been consumed before.
+func (p *keysetPosition) countMarkedRows(rows []ScannedRow) (count int, endsMarks bool) {
+	for ; count < len(rows) && p.marksRows && !endsMarks; count++ {
+		endsMarks = p.marksEnd != unknownDigest && addToDigest(0, rows[count].Hash) == p.marksEnd
+	}
+	return count, endsMarks
+}
+
 func (p keysetPosition) advance(rows []ScannedRow) keysetPosition {
-	if len(rows) > 0 {
-		p.rowCount, p.anchor = p.rowCount+int64(len(rows)), uint16(rows[len(rows)-1].Hash)
+	if len(rows) == 0 {
+		return p
+	}
+	if _, endsMarks := p.countMarkedRows(rows); endsMarks {
+		p.marksRows, p.marksEnd = false, unknownDigest
+	}
+	hasDigest := p.rowCount == 0 || p.digest != unknownDigest
+	p.rowCount, p.anchor = p.rowCount+int64(len(rows)), uint16(rows[len(rows)-1].Hash)
+	if hasDigest && p.rowCount <= maxKeysetDigestRows {
+		p.digest = addRowsToDigest(p.digest, rows)
+	} else {
+		p.digest = unknownDigest
 	}
 	return p
 }
 
+func (p keysetPosition) encodePosition() string {
+	var buffer [24]byte
+	encoded := binary.AppendUvarint(append(buffer[:0], byte(KindKeyset)), uint64(p.rowCount))
+	encoded = binary.LittleEndian.AppendUint16(encoded, p.anchor)
+	if p.marksRows {
+		encoded[0] |= keysetMarksRows
+	}
+	for index, digest := range [...]uint32{p.digest, p.marksEnd} {
+		if digest != unknownDigest {
+			encoded = binary.LittleEndian.AppendUint32(encoded, digest)[:len(encoded)+digestBytes]
+			encoded[0] |= keysetHasDigest << index
+		}
+	}
+	return string(encoded)
+}
+
 // encode returns the continuation of p, which lies missingCount rows after cursor. An empty cursor gives no Hint.
 func (p keysetPosition) encode(contract *Contract, cursor string, missingCount int64) Continuation {
-	var buffer [16]byte
-	position := append(buffer[:0], byte(KindKeyset))
-	if p.marksRows {
-		position[0] |= keysetMarksFlag
-	}
-	position = binary.LittleEndian.AppendUint16(binary.AppendUvarint(position, uint64(p.rowCount)), p.anchor)
-	encoded, optionalPart := Continuation{Position: string(position)}, ""
+	encoded, optionalPart := Continuation{Position: p.encodePosition()}, ""
 	if contract != nil && contract.isTimeOrder() {
 		_, optionalPart = contract.Capabilities.SplitCursor(cursor)
 	}
@@ -42,10 +79,32 @@ func (p keysetPosition) encode(contract *Contract, cursor string, missingCount i
 	return encoded
 }
 
-func decodeKeysetPosition(position string) (_ keysetPosition, isValid bool) {
+func decodeKeysetPosition(position string) (decoded keysetPosition, isValid bool) {
 	rowCount, rest, isValid := cutVarint(position[1:])
-	decoded := keysetPosition{rowCount: rowCount, anchor: uint16(decodeLittleEndian(rest)), marksRows: position[0]&keysetMarksFlag != 0}
-	return decoded, isValid && len(rest) == 2 && Kind(position[0]&kindMask) == KindKeyset
+	if !isValid || len(rest) < 2 || Kind(position[0]&kindMask) != KindKeyset {
+		return decoded, false
+	}
+	decoded.rowCount, decoded.anchor, rest = rowCount, uint16(decodeLittleEndian(rest[:2])), rest[2:]
+	decoded.marksRows = position[0]&keysetMarksRows != 0
+	for index, digest := range [...]*uint32{&decoded.digest, &decoded.marksEnd} {
+		if position[0]&(keysetHasDigest<<index) != 0 && len(rest) >= digestBytes {
+			*digest, rest = decodeLittleEndian(rest[:digestBytes]), rest[digestBytes:]
+		}
+	}
+	return decoded, rest == ""
+}
+
+// shortenKeysetPosition drops the digests, unless detail is DetailGuarded, at which they replace the cursor.
+func shortenKeysetPosition(position string, detail Detail) string {
+	if detail == DetailGuarded || position[0]&(keysetHasDigest|keysetHasMarksEnd) == 0 {
+		return position
+	}
+	decoded, isValid := decodeKeysetPosition(position)
+	if !isValid {
+		return position
+	}
+	decoded.digest, decoded.marksEnd = unknownDigest, unknownDigest
+	return decoded.encodePosition()
 }
 
 // encodeKeysetHint returns a varint with optionalBytes and a flag for missingCount, that count if it is positive, and

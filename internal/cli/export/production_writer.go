@@ -204,7 +204,7 @@ func (p *producer) writeDocumentFiles(ctx context.Context, each *document, index
 
 // writeNative links an original, and copies it only where the file system has no hard links.
 func (p *producer) writeNative(each *document, nativePath string, values map[string]string) error {
-	var content io.Reader = bytes.NewReader(each.content)
+	var content io.ReadSeeker = bytes.NewReader(each.content)
 	if each.content == nil && each.originalPath != "" {
 		original, err := p.root.Open(each.originalPath)
 		if err != nil {
@@ -214,26 +214,16 @@ func (p *producer) writeNative(each *document, nativePath string, values map[str
 		content = original
 	}
 	strongHash, weakHash := sha256.New(), md5.New() //nolint:gosec // See the import.
-	hashes := &countingWriter{Writer: io.MultiWriter(strongHash, weakHash)}
-	var err error
-	if each.originalPath != "" && p.createEntry(nativePath, func() error { return p.root.Link(each.originalPath, nativePath) }) == nil {
-		_, err = io.Copy(hashes, content)
-	} else {
-		err = p.createFile(nativePath, io.TeeReader(content, hashes))
-	}
-	values["FILESIZE"], values["MD5"] = strconv.FormatInt(hashes.byteCount, 10), hex.EncodeToString(weakHash.Sum(nil))
+	byteCount, err := io.Copy(io.MultiWriter(strongHash, weakHash), content)
+	values["FILESIZE"], values["MD5"] = strconv.FormatInt(byteCount, 10), hex.EncodeToString(weakHash.Sum(nil))
 	values["SHA256"] = hex.EncodeToString(strongHash.Sum(nil))
-	return err
-}
-
-type countingWriter struct {
-	io.Writer
-	byteCount int64
-}
-
-func (w *countingWriter) Write(data []byte) (int, error) {
-	w.byteCount += int64(len(data))
-	return w.Writer.Write(data)
+	if err != nil || each.originalPath != "" && p.createEntry(nativePath, func() error { return p.root.Link(each.originalPath, nativePath) }) == nil {
+		return err
+	}
+	if _, err := content.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return p.createFile(nativePath, content)
 }
 
 // createEntry calls create, and again after it has made the directory, or removed what an interrupted run has left. That may be

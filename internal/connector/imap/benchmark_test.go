@@ -83,22 +83,26 @@ func BenchmarkScan(b *testing.B) {
 	})
 }
 
-// benchmarkScan counts the rows that fail the query too, and uses the largest limit as the engine does for a scan.
 func benchmarkScan(b *testing.B, connector source.Connector, text string, expectedRowCount int) {
 	for b.Loop() {
-		request := conformance.NewRequest(b, connector, text)
-		request.Limit = defaultMaxLimit
-		rowCount := 0
-		for isFirst := true; isFirst || request.Cursor.Valid; isFirst = false {
-			next, err := connector.FetchPage(b.Context(), request, func(*source.Row) error {
-				rowCount++
-				return nil
-			})
-			require.NoError(b, err)
-			request.Cursor = next
-		}
-		require.Equal(b, expectedRowCount, rowCount)
+		scanSource(b, connector, text, expectedRowCount)
 	}
+}
+
+// scanSource counts the rows that fail the query too, and uses the largest limit as the engine does for a scan.
+func scanSource(b *testing.B, connector source.Connector, text string, expectedRowCount int) {
+	request := conformance.NewRequest(b, connector, text)
+	request.Limit = defaultMaxLimit
+	rowCount := 0
+	for isFirst := true; isFirst || request.Cursor.Valid; isFirst = false {
+		next, err := connector.FetchPage(b.Context(), request, func(*source.Row) error {
+			rowCount++
+			return nil
+		})
+		require.NoError(b, err)
+		request.Cursor = next
+	}
+	require.Equal(b, expectedRowCount, rowCount)
 }
 
 // BenchmarkManyMailboxes resumes at a page of 50 in newest over 500 mailboxes of 200 messages, 200 ms away.

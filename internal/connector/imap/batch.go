@@ -1,9 +1,11 @@
 package imap
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -123,9 +125,24 @@ func (r *request) fetchRows(ctx context.Context, messages []*message) ([]*messag
 	return messages[:b.length], nil
 }
 
-// divideAmongSessions gives the messages of the largest folder a session of their own if a second one is idle, so that
-// this folder stays open. It affects only the time of the request.
+// dividesScan reports whether messageCount messages of a mailbox are downloaded on several sessions. A server sends
+// each from one process. If it is distant, the link is the limit, and further logins only add round trips.
+func (c *connector) dividesScan(messageCount int) bool {
+	const minMessageCount, maxRoundTrip = 4 * minScanCount, 10 * time.Millisecond
+	return messageCount >= minMessageCount && c.maxScanCount > 1 && time.Duration(c.minRoundTrip.Load()) < maxRoundTrip
+}
+
+// divideAmongSessions divides a scan evenly. Otherwise it gives the messages of the largest folder a session of their
+// own if a second one is idle, so that this folder stays open. It affects only the time of the request.
 func (r *request) divideAmongSessions(owner mailbox, messages []*message) [][]*message {
+	if r.dividesScan(len(messages)) {
+		shareCount := min(r.maxScanCount, len(messages)/minScanCount)
+		// Each session then opens few folders.
+		messages = slices.SortedStableFunc(slices.Values(messages), func(a, b *message) int {
+			return cmp.Compare(a.folderKey, b.folderKey)
+		})
+		return slices.Collect(slices.Chunk(messages, (len(messages)+shareCount-1)/shareCount))
+	}
 	folderKeys := listFolderKeys(messages)
 	var largest folder
 	idleCount := 0

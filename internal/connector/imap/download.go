@@ -2,9 +2,7 @@ package imap
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -32,6 +30,9 @@ type download struct {
 	batch       *batch
 	folderByKey map[uint32]*folder
 	parsers     errgroup.Group
+	// tasks wait for a goroutine. parseCount counts all tasks so far.
+	tasks                 []parseTask
+	taskBytes, parseCount int
 }
 
 func (o *operation) newDownload(b *batch) *download { return &download{operation: o, batch: b} }
@@ -81,17 +82,27 @@ func (d *download) groupByFolder(messages []*message, states ...messageState) ma
 
 // fetchOnce requests what each of messages lacks. isIsolated is that of listFetchCommands.
 func (d *download) fetchOnce(messages []*message, isIsolated bool) error {
-	var steps []step
-	for target, group := range d.groupByFolder(messages, statePending) {
-		steps = append(steps, d.newStartStep(target, group, isIsolated))
+	if err := d.fetchStarts(messages, isIsolated); err != nil {
+		return err
 	}
-	if err := d.waitForParsers(d.runSteps(steps...)); err != nil {
+	// A scan has left out the header fields of these.
+	irregular := slices.DeleteFunc(slices.Clone(messages), func(m *message) bool { return !m.needsFields })
+	if err := d.fetchStarts(irregular, isIsolated); err != nil {
 		return err
 	}
 	if err := d.fetchSections(messages); err != nil {
 		return err
 	}
 	return d.fetchSections(slices.DeleteFunc(slices.Clone(messages), func(m *message) bool { return m.draft == nil || len(m.draft.fetched) == 0 }))
+}
+
+// fetchStarts takes one round trip if any of messages is in statePending.
+func (d *download) fetchStarts(messages []*message, isIsolated bool) error {
+	var steps []step
+	for target, group := range d.groupByFolder(messages, statePending) {
+		steps = append(steps, d.newStartStep(target, group, isIsolated))
+	}
+	return d.waitForParsers(d.runSteps(steps...))
 }
 
 // fetchSections takes one round trip if any of messages is in stateNeedsSections.
@@ -103,52 +114,56 @@ func (d *download) fetchSections(messages []*message) error {
 	return d.waitForParsers(d.runSteps(steps...))
 }
 
-// waitForParsers must follow a pipeline with steps of the download, whose result is pipelineErr.
-func (d *download) waitForParsers(pipelineErr error) error {
-	d.hasReadBodies = true
-	defer d.monitor.SuspendTimeout()()
-	return cmp.Or(pipelineErr, d.parsers.Wait())
-}
-
 // newStartStep returns the first FETCH of group.
 func (d *download) newStartStep(target *folder, group messageGroup, isIsolated bool) step {
 	var (
 		uids            []uint32
 		locatedCommands []*wire.Command
 	)
-	commonItems, body := d.planStart()
+	plan := d.planStart(false)
 	for _, uid := range group.listUIDs() {
-		if names := group[uid].sectionNames; len(names) > 0 {
-			locatedCommands = append(locatedCommands, d.listFetchCommands([]uint32{uid}, commonItems+d.formatLocatedItems(body, names), true)...)
+		if current := group[uid]; len(current.sectionNames) > 0 || current.needsFields {
+			items := plan.commonItems + d.formatLocatedItems(plan.body, current.sectionNames)
+			locatedCommands = append(locatedCommands, d.listFetchCommands([]uint32{uid}, items, true)...)
 		} else {
 			uids = append(uids, uid)
 		}
 	}
-	commands := d.listFetchCommands(uids, d.formatStartItems(), isIsolated)
-	addsAlternatives := !d.readsBody && len(commands) == 1 && d.canSave()
-	if addsAlternatives {
+	plan = d.planStart(d.selectsFields(len(uids)))
+	commands := d.listFetchCommands(uids, plan.formatItems(), isIsolated)
+	plan.addsAlternatives = !d.readsBody && len(commands) == 1 && d.canSave()
+	if plan.addsAlternatives {
 		commands = append(commands, listAlternativeCommands("UID "+wire.NewSet(uids).String())...)
 	}
 	consume := func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseStart) }
-	return d.newBodyStep(target, append(commands, locatedCommands...), addsAlternatives, consume)
+	return d.newBodyStep(target, append(commands, locatedCommands...), plan, consume)
 }
 
-// planStart returns what the first FETCH of a message asks for.
-//
-// A search that reads the body fetches its start, and the whole header, which holds text if no empty line ends it.
-// Any other fetches only the first part, and so no attachment.
-func (d *download) planStart() (commonItems string, body section) {
-	commonItems = "BODYSTRUCTURE " + d.formatFieldItems(rowFieldNames) + " "
-	if d.readsBody {
-		commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "
-		return commonItems, section{name: textSection, maxBytes: smallMessageBytes}
+// startPlan says what the first FETCH of a message asks for.
+type startPlan struct {
+	commonItems string
+	body        section
+	// omitsFields is that of selectsFields. addsAlternatives is true if listAlternativeCommands follow.
+	omitsFields, addsAlternatives bool
+}
+
+func (p startPlan) formatItems() string { return p.commonItems + formatSectionItems([]section{p.body}) }
+
+// planStart fetches, for a search that reads the body, its start and the whole header, which holds text if no empty line
+// ends it. For any other it fetches only the first part, and so no attachment.
+func (d *download) planStart(omitsFields bool) startPlan {
+	plan := startPlan{
+		commonItems: "BODYSTRUCTURE " + d.formatFieldItems(rowFieldNames) + " ",
+		body:        section{name: firstPartSection, maxBytes: smallMessageBytes}, omitsFields: omitsFields,
 	}
-	return commonItems, section{name: firstPartSection, maxBytes: smallMessageBytes}
-}
-
-func (d *download) formatStartItems() string {
-	commonItems, body := d.planStart()
-	return commonItems + formatSectionItems([]section{body})
+	if omitsFields {
+		plan.commonItems = "BODYSTRUCTURE INTERNALDATE "
+	}
+	if d.readsBody {
+		plan.commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "
+		plan.body.name = textSection
+	}
+	return plan
 }
 
 // listAlternativeCommands fetches the second part of the messages that satisfy key where that is an alternative, which
@@ -161,17 +176,17 @@ func listAlternativeCommands(key string) []*wire.Command {
 	}
 }
 
-// newBodyStep returns the step of commands that fetch formatStartItems, and with addsAlternatives the alternatives.
-func (d *download) newBodyStep(
-	target *folder, commands []*wire.Command, addsAlternatives bool, consume func(*fetchedItems) error,
-) step {
-	_, body := d.planStart()
+// newBodyStep returns the step of commands that fetch the items of plan.
+func (d *download) newBodyStep(target *folder, commands []*wire.Command, plan startPlan, consume func(*fetchedItems) error) step {
 	isComplete := func(items *fetchedItems) bool {
-		needsAlternative := addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
-		return items.hasHeader() && items.structure.IsList && items.sections[body.name] != nil && !needsAlternative &&
-			(!d.readsBody || items.sections[rawHeaderSection] != nil)
+		needsAlternative := plan.addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
+		return (items.hasHeader() || plan.omitsFields && items.hasArrival) && items.structure.IsList && !needsAlternative &&
+			items.sections[plan.body.name] != nil && (!d.readsBody || items.sections[rawHeaderSection] != nil)
 	}
-	fetching := newFetchStep(target, commands, isComplete, consume)
+	fetching := newFetchStep(target, commands, isComplete, func(items *fetchedItems) error {
+		items.omitsFields = plan.omitsFields
+		return consume(items)
+	})
 	fetching.fetchesBodies = true
 	return fetching
 }
@@ -204,31 +219,8 @@ func (d *download) newSectionsStep(target *folder, group messageGroup) step {
 	return newFetchStep(target, commands, isComplete, func(items *fetchedItems) error { return d.startParser(group[items.uid], items, d.parseSections) })
 }
 
-// startParser calls parse on another goroutine, unless requested is nil. While it waits for its turn, TCP holds back the server.
-func (d *download) startParser(requested *message, items *fetchedItems, parse func(*message, *fetchedItems) error) error {
-	if requested == nil || !d.batch.contains(requested) {
-		d.releaseItems(items)
-		return nil
-	}
-	weight := int64(min(max(items.reservedBytes, maxParsedBytes/runtime.GOMAXPROCS(0)), maxParsedBytes))
-	if err := source.AcquireLocally(d.ctx, d.batch.parsing, weight); err != nil {
-		return err
-	}
-	d.parsers.Go(func() (err error) {
-		defer d.batch.parsing.Release(weight)
-		defer d.releaseItems(items)
-		defer func() {
-			// The value may hold row content.
-			if recovered := recover(); recovered != nil {
-				err = fmt.Errorf("parsing a message panicked with a value of type %T", recovered)
-			}
-		}()
-		return parse(requested, items)
-	})
-	return nil
-}
-
 func (d *download) parseStart(fetched *message, items *fetchedItems) error {
+	fetched.completeFields(items)
 	parsed := d.parseDraft(items, fetched.folderName)
 	if parsed == nil {
 		return nil

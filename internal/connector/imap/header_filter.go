@@ -20,7 +20,9 @@ type headerFilter struct {
 	// fieldNames lists the header fields that the filter and the keys of the segment need.
 	fieldNames          []string
 	keepsJournalReports bool
-	row                 record.Record
+	// members and row are the buffers of excludesMessage.
+	members []rowfit.Member
+	row     record.Record
 }
 
 func (o *operation) newHeaderFilter(current *segment) *headerFilter {
@@ -57,8 +59,10 @@ func (f *headerFilter) excludesMessage(items *fetchedItems) (bool, error) {
 	}
 	otherParties := root.ListOtherParties("")
 	document := rowfit.Document{ID: "header", Time: time.Unix(f.getUnixTime(root.Header, items.arrival), 0)}
-	document.Members = append(root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties)...)
-	if hasUnknownAddress(document.Members) {
+	f.members = append(root.AppendHeaderMembers(f.members[:0]), otherParties.ListMembers(email.FieldOtherParties)...)
+	document.Members = f.members
+	// The pushed filter can hold only the words of an address, which would exclude a party that may be anybody.
+	if slices.ContainsFunc(document.Members, func(member rowfit.Member) bool { return member.HasUnknownAddress() }) {
 		return false, nil
 	}
 	err := document.Encode(&f.row)
@@ -84,12 +88,4 @@ func (f *headerFilter) listSteps(commands []*wire.Command, recordMatch func(*fet
 		})
 		return nil
 	}}}
-}
-
-// hasUnknownAddress reports whether a party in members may be anybody. The pushed filter can hold only the words of an
-// address, which would exclude such a message.
-func hasUnknownAddress(members []rowfit.Member) bool {
-	return slices.ContainsFunc(members, func(member rowfit.Member) bool {
-		return member.LacksAddress || !member.IsText && slices.ContainsFunc(member.Values, match.IsUnreadableAddress)
-	})
 }

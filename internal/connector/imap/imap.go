@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -62,6 +63,8 @@ type connector struct {
 	environment    source.Environment
 	// needsUIDOnly is true once a connection has seen that the server limitsView.
 	needsUIDOnly atomic.Bool
+	// minRoundTrip is about the least time.Duration that a pipeline has taken.
+	minRoundTrip atomic.Int64
 	// listsWithLogin is true once a connection has seen that the server allowsListingWithLogin.
 	listsWithLogin atomic.Bool
 }
@@ -70,6 +73,7 @@ type connector struct {
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
 	spelling.BuildTables()
 	c := new(connector)
+	c.minRoundTrip.Store(math.MaxInt64)
 	var err error
 	c.options, err = decodeOptions(settings)
 	if err != nil {

@@ -60,6 +60,8 @@ type fetchedItems struct {
 	hasArrival bool
 	structure  wire.Value
 	size       uint32
+	// omitsFields is true if the command may have left out the header fields.
+	omitsFields bool
 	// sections is keyed by the section of BODY[], without a list of header fields. The value of NIL is nil.
 	sections map[string][]byte
 	// reservedBytes is the memory that the session has reserved for the responses.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -41,6 +42,9 @@ type message struct {
 	mayRepeat bool
 	// folderCopies, if set, is the result of findFolderCopies. The row names all of them, and has the id from before the copy.
 	folderCopies []folder
+
+	// needsFields is true if selectRowFields could not read the header.
+	needsFields bool
 
 	state       messageState
 	folderName  string
@@ -191,22 +195,19 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	if parsed.usesStructure && o.readsAttachments && !isCut {
 		content.UnsearchableParts = append(content.UnsearchableParts, "message: too large")
 	}
-	folderKey, folderNames := built.describeFolder()
+	folderKey, _ := built.describeFolder()
 	document := rowfit.Document{ID: o.layout.formatID(built.owner, folderKey, built.uid), Time: parsed.time}
 	if !built.keyTime.IsZero() {
 		// The two differ only if the server has sent the message once and not the other time.
 		document.Time = built.keyTime
 	}
-	otherParties := parsed.root.ListOtherParties(content.Text)
-	document.Members = slices.Concat(parsed.root.ListHeaderMembers(), otherParties.ListMembers(email.FieldOtherParties), content.ListMembers(o.Residual))
-	document.Members = slices.Insert(document.Members, 0, rowfit.Member{
-		Name: api.UIDValidityField, Values: []string{strconv.FormatUint(uint64(built.uidValidity), 10)}, IsNumber: true,
-	})
-	if o.layout.hasFolders {
-		document.Members = append(document.Members, rowfit.Member{Name: fieldFolder, Values: folderNames, IsScalar: true},
-			built.owner.getCustodian())
+	members, _ := memberPool.Get().(*[]rowfit.Member)
+	defer releaseMembers(members)
+	*members = o.appendMembers(*members, built, parsed, &content)
+	document.Members = *members
+	if document.IsRejectedBy(o.screen) {
+		return buildExcludedRow(document, 0)
 	}
-	document.Members = append(document.Members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: parsed.unsearchedFields})
 	if err := document.BuildRow(&row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
 		return row, err
 	}
@@ -217,13 +218,7 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 				root: email.NewPart(email.Header{}, nil), time: parsed.time, unsearchableParts: parsed.unsearchableParts, unsearchedFields: parsed.unsearchedFields,
 			})
 		}
-		reason := row.FindUnreadReason(o.residual)
-		row = source.Row{Excluded: true}
-		err := rowfit.Document{ID: document.ID, Time: document.Time}.Encode(&row.Record)
-		if err == nil && reason != 0 {
-			row.SetMember([]byte(source.UnreadReasonMember), reason.AppendJSON(nil))
-		}
-		return row, err
+		return buildExcludedRow(document, row.FindUnreadReason(o.residual))
 	}
 	switch {
 	case built.locator != "":
@@ -232,6 +227,38 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 		row.Locator = o.layout.encodeLocator(built.location, parsed.listBodySections())
 	}
 	return row, nil
+}
+
+// memberPool holds empty slices of members, which are a third of what a scan would allocate.
+var memberPool = sync.Pool{New: func() any { return new([]rowfit.Member) }}
+
+func releaseMembers(members *[]rowfit.Member) {
+	clear(*members)
+	*members = (*members)[:0]
+	memberPool.Put(members)
+}
+
+// appendMembers appends the members of the row of built to members.
+func (o *operation) appendMembers(members []rowfit.Member, built *message, parsed *draft, content *email.Content) []rowfit.Member {
+	uidValidity := strconv.FormatUint(uint64(built.uidValidity), 10)
+	members = append(members, rowfit.Member{Name: api.UIDValidityField, Values: []string{uidValidity}, IsNumber: true})
+	otherParties := parsed.root.ListOtherParties(content.Text)
+	members = append(parsed.root.AppendHeaderMembers(members), otherParties.ListMembers(email.FieldOtherParties)...)
+	members = append(members, content.ListMembers(o.Residual)...)
+	if o.layout.hasFolders {
+		_, folderNames := built.describeFolder()
+		members = append(members, rowfit.Member{Name: fieldFolder, Values: folderNames, IsScalar: true}, built.owner.getCustodian())
+	}
+	return append(members, rowfit.Member{Name: query.UnsearchedFieldsMember, Values: parsed.unsearchedFields})
+}
+
+func buildExcludedRow(document rowfit.Document, reason source.UnreadReason) (source.Row, error) {
+	row := source.Row{Excluded: true}
+	err := rowfit.Document{ID: document.ID, Time: document.Time}.Encode(&row.Record)
+	if err == nil && reason != 0 {
+		row.SetMember([]byte(source.UnreadReasonMember), reason.AppendJSON(nil))
+	}
+	return row, err
 }
 
 func (o *operation) readFile(name, mediaType string, content []byte) ([]email.Attachment, []string, error) {

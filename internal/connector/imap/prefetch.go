@@ -72,11 +72,13 @@ func (p *prefetch) newListedStep(target *folder, uids []uint32) step {
 // newSearchedStep returns the first FETCH of the first maxCount messages that satisfy key. It replaces "$".
 func (p *prefetch) newSearchedStep(target *folder, key string, maxCount int) step {
 	p.isUsed = true
-	commands := []*wire.Command{newPartialSaveCommand(key, maxCount), newFetchCommand("$", p.formatStartItems())}
-	if !p.readsBody {
+	plan := p.planStart(false)
+	plan.addsAlternatives = !p.readsBody
+	commands := []*wire.Command{newPartialSaveCommand(key, maxCount), newFetchCommand("$", plan.formatItems())}
+	if plan.addsAlternatives {
 		commands = append(commands, listAlternativeCommands("$")...)
 	}
-	fetching := p.newBodyStep(target, commands, !p.readsBody, func(items *fetchedItems) error {
+	fetching := p.newBodyStep(target, commands, plan, func(items *fetchedItems) error {
 		if p.isNeeded != nil && !p.isNeeded(location{p.mailbox.key, target.key, items.uid}) {
 			p.releaseItems(items)
 			return nil

@@ -27,6 +27,8 @@ type request struct {
 	memory *extract.Memory
 	// residual is nil if every row passes.
 	residual *match.Matcher
+	// screen rejects most messages that fail residual without a row. It may be nil.
+	screen *match.Screen
 	// readsBody, readsAttachments and readsJournalReports say what the residual filter depends on.
 	readsBody, readsAttachments, readsJournalReports bool
 	// readsRecord is true if the request names a message by its id.
@@ -57,7 +59,7 @@ func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 	r.applyFileMemory()
 	r.memory = r.extractor.Memory
 	if r.Residual.Kind != query.KindTrue {
-		r.residual = match.Compile(r.Residual)
+		r.residual, r.screen = match.Compile(r.Residual), match.NewScreen(r.Residual)
 	}
 	return r
 }

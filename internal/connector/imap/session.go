@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
@@ -264,11 +265,13 @@ func (s *session) execute(commands ...*wire.Command) error {
 		return nil
 	}
 	s.wasCut = false
-	span := s.recorder.StartRequest()
+	span, startTime := s.recorder.StartRequest(), time.Now()
 	err := s.client.Execute(commands...)
 	span.End()
 	if err != nil {
 		s.client = nil
+	} else if duration := int64(time.Since(startTime)); duration < s.owner.minRoundTrip.Load() {
+		s.owner.minRoundTrip.Store(duration)
 	}
 	// Exchange closes the connection after it has throttled several commands.
 	for _, command := range commands {

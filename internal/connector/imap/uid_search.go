@@ -278,6 +278,9 @@ func (w *folderWalk) guessUIDs(guess searchPlan) (uids []uint32) {
 	for lastUID := min(addUIDs(uid, uint64(uidCount)), first.uids[0].Last); uid < lastUID; uid++ {
 		uids = append(uids, uid+1)
 	}
+	if w.dividesScan(len(uids)) {
+		return nil
+	}
 	return uids
 }
 

@@ -31,7 +31,7 @@ var (
 // field, which net/mail and the ENVELOPE of a server reduce to nothing or to its first address.
 func (p *People) addField(value string) {
 	var mailbox []string
-	tokens := addressTokenPattern.FindAllString(value, -1)
+	tokens := splitAddressTokens(value)
 	endMailbox := func(isGroupName bool) {
 		addressCount, nameCount := len(p.Addresses), len(p.Names)
 		p.addMailbox(mailbox)

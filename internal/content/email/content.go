@@ -85,11 +85,10 @@ func (p *Part) renderContent(content []byte) (text reading.Text, links []reading
 	if !isCharsetKnown {
 		reasons = append(reasons, reasonUnknownCharset)
 	}
-	if !p.hasKnownEncoding() && findEmbeddedReason(text.Value) == "" {
-		reasons = append(reasons, "unsupported format")
-	}
 	if reason := findEmbeddedReason(text.Value); reason != "" {
 		reasons = append(reasons, reason)
+	} else if !p.hasKnownEncoding() {
+		reasons = append(reasons, "unsupported format")
 	}
 	return text, links, reasons
 }
@@ -155,7 +154,10 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	if part.hasUnknownHeaderCharset() {
 		e.addUnsearchable(collector.path+"header", reasonUnknownCharset)
 	}
-	nonFieldLines, undisplayedValues := classifyHeaderLines(part.rawHeader)
+	var nonFieldLines, undisplayedValues []byte
+	if depth > 0 || !HasOnlyFields(part.rawHeader) {
+		nonFieldLines, undisplayedValues = classifyHeaderLines(part.rawHeader)
+	}
 	part, leading := part.recoverBody(nonFieldLines)
 	if leading != nil {
 		e.addUndisplayedPart(leading, collector, depth)

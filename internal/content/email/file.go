@@ -2,6 +2,7 @@ package email
 
 import (
 	"bytes"
+	"encoding/binary"
 	"mime"
 	"net/http"
 	"slices"
@@ -16,10 +17,15 @@ func IsBinary(content []byte) bool {
 	content = content[:min(len(content), SniffBytes)]
 	var countByControl [0x1a]int
 	controlCount := 0
-	for _, value := range content {
-		if value < '\t' || (value > '\r' && value < 0x1a) {
-			countByControl[value]++
-			controlCount++
+	for chunk := range slices.Chunk(content, 8) {
+		if len(chunk) == 8 && !hasByteBelow(binary.LittleEndian.Uint64(chunk), 0x1a) {
+			continue
+		}
+		for _, value := range chunk {
+			if value < '\t' || (value > '\r' && value < 0x1a) {
+				countByControl[value]++
+				controlCount++
+			}
 		}
 	}
 	// No more than every second byte is a delimiter, and the zero byte never is one.
@@ -27,6 +33,12 @@ func IsBinary(content []byte) bool {
 		return false
 	}
 	return controlCount > 1+len(content)/50
+}
+
+// hasByteBelow reports whether one of eight bytes is less than limit, which is at most 128.
+func hasByteBelow(bytes, limit uint64) bool {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	return (bytes-limit*lowBits)&^bytes&highBits != 0
 }
 
 // hasFileSignature reports whether content is in a known format other than text, whatever its part declares.

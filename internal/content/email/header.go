@@ -184,10 +184,30 @@ func (p *Part) hasUnknownHeaderCharset() bool {
 		}
 		return !isKnown
 	}
-	isFieldUnknown := func(name string) bool { return name != "Date" && slices.ContainsFunc(p.Header.Values(name), isUnknown) }
+	for key, values := range p.Header {
+		if key != "Date" && isDecodedKey[key] && slices.ContainsFunc(values, isUnknown) {
+			return true
+		}
+	}
 	_, isNameKnown := p.decodeFileName()
-	return !isNameKnown || slices.ContainsFunc(ForwardedFieldNames, isFieldUnknown) || slices.ContainsFunc(RoutingFieldNames, isFieldUnknown) ||
-		slices.ContainsFunc(InformationalFieldNames, isFieldUnknown)
+	return !isNameKnown
+}
+
+// isDecodedKey holds the keys in a Header of the fields whose text a row shows.
+var isDecodedKey = func() map[string]bool {
+	keys := map[string]bool{}
+	for _, key := range listHeaderKeys(slices.Concat(ForwardedFieldNames, RoutingFieldNames, InformationalFieldNames)) {
+		keys[key] = true
+	}
+	return keys
+}()
+
+// listHeaderKeys returns the keys that fieldNames have in a Header.
+func listHeaderKeys(fieldNames []string) (keys []string) {
+	for _, name := range fieldNames {
+		keys = append(keys, textproto.CanonicalMIMEHeaderKey(name))
+	}
+	return keys
 }
 
 // NeedsBodyCharset reports whether value, which is text of a header, is decoded with the charset of the body.

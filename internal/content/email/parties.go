@@ -25,6 +25,8 @@ var RoutingFieldNames = []string{
 	"Apparently-To", "X-Apparently-To", "X-Rcpt-To", "X-Forwarded-To", "X-MS-Exchange-Organization-BCC", "X-Original-From",
 }
 
+var routingKeys = listHeaderKeys(RoutingFieldNames)
+
 var (
 	// journalLinePattern matches a line of a journal report, or of the header of the enclosed message, that names people.
 	journalLinePattern = regexp.MustCompile(`(?i)^(?:sender|on-behalf-of|mailbox|from|reply-to|to|cc|bcc|recipients?):(.*)`)
@@ -34,7 +36,7 @@ var (
 
 // ListOtherParties returns the people of RoutingFieldNames and, if the message is a journal report, of its text.
 func (p *Part) ListOtherParties(text string) People {
-	people := p.parsePeople(RoutingFieldNames...)
+	people := p.parsePeople(routingKeys...)
 	if !p.IsJournalReport() {
 		return people
 	}
@@ -64,9 +66,10 @@ func (p *Part) ListAllParties(text string) (people People) {
 	return people
 }
 
-func (p *Part) parsePeople(fieldNames ...string) (people People) {
-	for _, name := range fieldNames {
-		for _, value := range p.Header.Values(name) {
+// parsePeople takes keys of Header, which the names of AddressFields are.
+func (p *Part) parsePeople(keys ...string) (people People) {
+	for _, key := range keys {
+		for _, value := range p.Header[key] {
 			people.addField(p.transcodeValue(value))
 		}
 	}

@@ -42,7 +42,11 @@ var AddressFields = []AddressField{
 
 // ListHeaderMembers returns the members of a row that come from the header of a message.
 func (p *Part) ListHeaderMembers() []rowfit.Member {
-	var members []rowfit.Member
+	return p.AppendHeaderMembers(nil)
+}
+
+// AppendHeaderMembers appends the result of ListHeaderMembers to members.
+func (p *Part) AppendHeaderMembers(members []rowfit.Member) []rowfit.Member {
 	for _, field := range AddressFields {
 		people := p.parsePeople(field.HeaderName)
 		members = append(members,
@@ -84,7 +88,7 @@ func (c *Content) ListMembers(residual query.Filter) []rowfit.Member {
 	text := rowfit.NewContent(FieldText, reading.Text{Value: c.Text, Alternatives: c.Alternatives})
 	text.IsScalar = true
 	attachmentText := rowfit.NewContent(FieldAttachmentText, texts...)
-	if ReadsAttachments(residual) {
+	if len(texts) > 0 && ReadsAttachments(residual) {
 		attachmentText.MaxBytes = searchedAttachmentBytes
 	}
 	var matchedNames []string

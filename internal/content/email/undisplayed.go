@@ -44,6 +44,23 @@ func (p *Part) findHeaderEnd(rawHeader []byte) (offset int) {
 	return offset
 }
 
+// HasOnlyFields reports whether rawHeader consists of fields without a space before their colon, and of an empty line.
+func HasOnlyFields(rawHeader []byte) bool {
+	offset := 0
+	for line := range bytes.Lines(rawHeader) {
+		isFirst := offset == 0
+		offset += len(line)
+		switch name, _, hasColon := bytes.Cut(line, []byte(":")); {
+		case string(line) == "\r\n" || string(line) == "\n":
+			return offset == len(rawHeader)
+		case !isFirst && (line[0] == ' ' || line[0] == '\t'):
+		case !hasColon || !isFieldName(name):
+			return false
+		}
+	}
+	return false
+}
+
 // classifyHeaderLines returns the lines of rawHeader that belong to no field, which are the body if the empty line before it is
 // missing, and the values that a mail client does not show, apart from transport fields.
 func classifyHeaderLines(rawHeader []byte) (nonFieldLines, undisplayedValues []byte) {

@@ -38,7 +38,8 @@ func NewText(text string) reading.Text {
 
 // scanner collects the alternatives of one layer of encoding.
 type scanner struct {
-	text string
+	text    string
+	isASCII bool
 	// decodings are applied to get the next layer. Of those that overlap, the first counts. variants are not applied.
 	decodings, variants []reading.Alternative
 	letterDelimiters    []rune
@@ -53,11 +54,11 @@ func (s *scanner) addVariant(start, end int, text string) {
 }
 
 func findAlternatives(text string, depth int) []reading.Alternative {
-	s := scanner{text: text}
+	s := scanner{text: text, isASCII: countCharacters(text) == len(text) && utf8.ValidString(text)}
 	s.scanEscapes()
 	s.scanLinks()
 	s.scanRecords()
-	if depth > 0 {
+	if depth > 0 && !s.isASCII {
 		s.scanCharacterPairs()
 	}
 	alternatives := slices.Concat(s.decodings, s.variants)

@@ -45,11 +45,35 @@ var scanFunctions = [256]func(s *scanner, start int) int{
 }
 
 func (s *scanner) scanEscapes() {
-	for index := 0; index < len(s.text); index++ {
-		if scan := scanFunctions[s.text[index]]; scan != nil {
-			index += max(0, scan(s, index)-1)
+	for index := findEscape(s.text, 0); index < len(s.text); index = findEscape(s.text, index) {
+		index += max(1, scanFunctions[s.text[index]](s, index))
+	}
+}
+
+// escapeFlags is 1 for the bytes that have one of scanFunctions.
+var escapeFlags = func() (flags [256]byte) {
+	for value, scan := range scanFunctions {
+		if scan != nil {
+			flags[value] = 1
 		}
 	}
+	return flags
+}()
+
+// findEscape returns the index of the first byte from start on that has one of scanFunctions, or at least len(text).
+func findEscape(text string, start int) int {
+	flags := &escapeFlags
+	for ; start+8 <= len(text); start += 8 {
+		chunk := text[start : start+8]
+		if flags[chunk[0]]|flags[chunk[1]]|flags[chunk[2]]|flags[chunk[3]]|
+			flags[chunk[4]]|flags[chunk[5]]|flags[chunk[6]]|flags[chunk[7]] != 0 {
+			break
+		}
+	}
+	for start < len(text) && flags[text[start]] == 0 {
+		start++
+	}
+	return start
 }
 
 // getPrefix returns up to maxTagBytes from start on.

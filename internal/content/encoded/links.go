@@ -34,15 +34,20 @@ func (s *scanner) scanLinks() {
 		return s.scanEscapedLink(start+len("?u="), '-')
 	})
 	s.scanOccurrences("/v3/__", s.scanStarLink)
-	// This is "http" in base64.
-	s.scanOccurrences("aHR0c", func(start int) int {
+	// This is "http" in base64. The search skips its first letter, which is frequent in any text.
+	end := 0
+	s.scanOccurrences("HR0c", func(start int) int {
+		if start--; start < end || s.text[start] != 'a' {
+			return 0
+		}
 		encoded := base64LinkPattern.FindString(s.getPrefix(start))
 		// A slash may also end the link.
 		if head, _, hasSlash := strings.Cut(encoded, "/"); hasSlash {
 			s.addBase64(start, head)
 		}
 		s.addBase64(start, encoded)
-		return len(encoded)
+		end = start + len(encoded)
+		return 0
 	})
 	s.scanOccurrences(":: ", func(start int) int {
 		if groups := base64LinePattern.FindStringSubmatch(s.getPrefix(start)); groups != nil {

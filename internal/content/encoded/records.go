@@ -41,7 +41,7 @@ func (s *scanner) scanRecords() {
 		content := trimLineBreak(line)
 		end, next := start+len(content), s.text[start+len(line):]
 		isFull := len(syntax.wrapWidths) > 0 &&
-			(slices.Contains(syntax.wrapWidths, len(content)) || slices.Contains(syntax.wrapWidths, countCharacters(content)))
+			(slices.Contains(syntax.wrapWidths, len(content)) || slices.Contains(syntax.wrapWidths, s.countCharacters(content)))
 		switch {
 		case content == "" || next == "" || next[0] == '\r' || next[0] == '\n':
 		case len(next) > 1 && (next[0] == ' ' || next[0] == '\t') && next[1] > ' ':
@@ -63,7 +63,9 @@ func (s *scanner) scanRecords() {
 		start += len(line)
 	}
 	s.scanSubfields(syntax)
-	s.scanLetterDelimiters(lines)
+	if !s.isASCII {
+		s.scanLetterDelimiters(lines)
+	}
 }
 
 // endsInLongLink reports whether a mail program may have wrapped line inside its last word.
@@ -87,6 +89,14 @@ func measureContinuationCode(line string, syntax recordSyntax) int {
 
 func trimLineBreak(line string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(line, "\n"), "\r")
+}
+
+// countCharacters returns the number of characters in part, which is of the text.
+func (s *scanner) countCharacters(part string) int {
+	if s.isASCII {
+		return len(part)
+	}
+	return countCharacters(part)
 }
 
 // countCharacters is utf8.RuneCountInString for valid text. It counts the continuation bytes, eight at a time.
@@ -115,7 +125,7 @@ func (s *scanner) detectSyntax(lines []string) (syntax recordSyntax) {
 	for _, line := range lines {
 		syntax.isSWIFT = syntax.isSWIFT || hasSWIFTTag(line)
 		if content := trimLineBreak(line); len(content) >= minWidth {
-			byteWidths, characterWidths = append(byteWidths, len(content)), append(characterWidths, countCharacters(content))
+			byteWidths, characterWidths = append(byteWidths, len(content)), append(characterWidths, s.countCharacters(content))
 		}
 	}
 	if !slices.Equal(byteWidths, characterWidths) {

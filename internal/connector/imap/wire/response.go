@@ -18,6 +18,8 @@ const (
 	maxLineBytes = 16 << 20
 	// valueBytes is the memory of one Value.
 	valueBytes = 56
+	// usualValueCount open values fit into a buffer on the stack.
+	usualValueCount = 32
 )
 
 // ErrSyntax means that a response is malformed or too long.
@@ -176,30 +178,31 @@ func (r *reader) quoteFolderName(responseName string) {
 // readValues reads to the end of the response. With hasSections, an atom such as BODY[HEADER.FIELDS (To)] extends to
 // its closing bracket.
 func (r *reader) readValues(hasSections bool) (Value, error) {
-	openLists := [][]Value{nil}
+	// values holds the elements of all open lists, and listStarts the index of the first element of each inner one.
+	values, listStarts := make([]Value, 0, usualValueCount), make([]int, 0, usualValueCount)
 	for {
 		r.line = bytes.TrimLeft(r.line, " ")
 		if len(r.line) == 0 {
-			if len(openLists) > 1 {
+			if len(listStarts) > 0 {
 				return Value{}, ErrSyntax
 			}
-			return Value{List: openLists[0], IsList: true}, nil
+			return newList(values), nil
 		}
 		var (
 			value Value
 			err   error
 		)
-		switch last := len(openLists) - 1; r.line[0] {
+		switch last := len(listStarts) - 1; r.line[0] {
 		case '(':
-			openLists = append(openLists, nil)
+			listStarts = append(listStarts, len(values))
 			r.line = r.line[1:]
 			continue
 		case ')':
-			if last == 0 {
+			if last < 0 {
 				return Value{}, ErrSyntax
 			}
-			value = Value{List: openLists[last], IsList: true}
-			openLists = openLists[:last]
+			value = newList(values[listStarts[last]:])
+			values, listStarts = values[:listStarts[last]], listStarts[:last]
 			r.line = r.line[1:]
 		case '"':
 			value.Bytes, err = r.readQuoted()
@@ -211,8 +214,12 @@ func (r *reader) readValues(hasSections bool) (Value, error) {
 		if err != nil {
 			return Value{}, err
 		}
-		openLists[len(openLists)-1] = append(openLists[len(openLists)-1], value)
+		values = append(values, value)
 	}
+}
+
+func newList(elements []Value) Value {
+	return Value{List: append([]Value(nil), elements...), IsList: true}
 }
 
 func (r *reader) readAtom(hasSections bool) []byte {

@@ -45,6 +45,7 @@ var attachmentKey = buildOr(
 // headersByField lists the header fields that a field of the schema comes from.
 var headersByField = func() map[string][]string {
 	headers := map[string][]string{email.FieldMessageID: {"Message-ID"}, email.FieldSubject: {"Subject"}}
+	headers[email.FieldThread] = slices.Concat(email.ReplyFieldNames, headers[email.FieldMessageID])
 	addPeople := func(member string, headerNames ...string) {
 		headers[member] = headerNames
 		headers[member+email.NameSuffix] = headerNames

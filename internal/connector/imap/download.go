@@ -18,7 +18,7 @@ import (
 const smallMessageBytes = 64 << 10
 
 // rowFieldNames lists the header fields that a row reads.
-var rowFieldNames = slices.Concat(identityFieldNames, email.InformationalFieldNames)
+var rowFieldNames = slices.Concat(identityFieldNames, email.InformationalFieldNames, email.ReplyFieldNames)
 
 // identityFieldNames lists the header fields whose hash orders ties without a Message-ID. Stored cursors depend on it.
 var identityFieldNames = slices.Concat(email.ForwardedFieldNames, email.RoutingFieldNames,

@@ -173,6 +173,7 @@ func (c *connector) buildSchema() query.Schema {
 		{Name: query.UnsearchablePartsField, Type: query.Keyword},
 		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown, Traits: query.TraitLenientFilter},
 		{Name: email.FieldMessageID, Type: query.Keyword, Pushdown: headerPushdown},
+		{Name: email.FieldThread, Type: query.Keyword, Pushdown: headerPushdown},
 		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | addressTraits},
 		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitLenientFilter},
 	}

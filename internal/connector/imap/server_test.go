@@ -41,7 +41,7 @@ var commonTests = map[string]func(fixture, *testing.T){
 	"Diagnose": fixture.testDiagnose, "Participants": fixture.testParticipants, "Locators": fixture.testLocators,
 	"IrregularParts": fixture.testIrregularParts, "RowsDoNotDependOnSize": fixture.testRowsDoNotDependOnSize,
 	"IrregularHeaders": fixture.testIrregularHeaders, "DistantYears": fixture.testDistantYears, "CreatedFolders": fixture.testCreatedFolders,
-	"MovedTies": fixture.testMovedTies, "MoveDuringARequest": fixture.testMoveDuringARequest,
+	"Threads": fixture.testThreads, "MovedTies": fixture.testMovedTies, "MoveDuringARequest": fixture.testMoveDuringARequest,
 	"UnrelatedChangesDuringARequest": fixture.testUnrelatedChangesDuringARequest,
 	"RepeatedMovesDuringARequest":    fixture.testRepeatedMovesDuringARequest,
 }
@@ -226,6 +226,19 @@ func (f fixture) testPeople(t *testing.T) {
 			"bcc:dana@north.example": "3", `bcc_name:"dana weiss"`: "3", "sender:desk@x.example": "4", "reply_to:jo*": "5",
 			"to:cy@example.com from:ann@example.com": "6", "from:legal* trans*": "1 2", "from:nobody@x.example": "",
 			strings.Join(addresses, "") + "from:legal@x.example": "1",
+		})
+	}
+}
+
+func (f fixture) testThreads(t *testing.T) {
+	entry := f.CreateMailbox(t, "Threads", []string{
+		"Message-ID: <root@x>\r\n\r\nbody", "Message-ID: <a@x>\r\nIn-Reply-To: <root@x>\r\n\r\nbody",
+		"Message-ID: <b@x>\r\nIn-Reply-To: <a@x>\r\nReferences: <root@x>\r\n <a@x>\r\n\r\nbody",
+		"Message-ID: <c@x>\r\nReferences: <other@x> <root@x>\r\n\r\nbody", "Subject: no id\r\n\r\nbody",
+	})
+	for _, keys := range []string{"", "server_search: none"} {
+		conformance.CheckSearches(t, openConnector(t, entry+keys), map[string]string{
+			"thread:root@x": "1 2 3", "thread:<root@x> body": "1 2 3", "thread:other@x": "4", "thread:a@x": "", "-thread:root@x": "4 5",
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 // field only among those that were not requested.
 
 // bulkyFieldNames lists long fields that no row needs.
-var bulkyFieldNames = strings.Fields(`Received References DKIM-Signature Authentication-Results ARC-Seal ARC-Message-Signature
+var bulkyFieldNames = strings.Fields(`Received DKIM-Signature Authentication-Results ARC-Seal ARC-Message-Signature
 	ARC-Authentication-Results X-Google-DKIM-Signature X-Microsoft-Antispam-Message-Info`)
 
 // spacedFieldPattern does not match Date, since another time would move the message across stored positions.

@@ -17,6 +17,7 @@ const (
 	FieldMatchedAttachments = "matched_attachments"
 	FieldMessageID          = "message_id"
 	FieldSubject            = "subject"
+	FieldThread             = "thread"
 	FieldText               = "text"
 )
 
@@ -58,6 +59,9 @@ func (p *Part) AppendHeaderMembers(members []rowfit.Member) []rowfit.Member {
 	}
 	if messageID := ParseMessageID(p.Header); messageID != "" {
 		members = append(members, rowfit.Member{Name: FieldMessageID, Values: []string{messageID}, IsScalar: true})
+	}
+	if threadID := ParseThreadID(p.Header); threadID != "" {
+		members = append(members, rowfit.Member{Name: FieldThread, Values: []string{threadID}, IsScalar: true})
 	}
 	subject := p.decodeText(strings.Join(p.Header.Values("Subject"), " "))
 	return append(members, rowfit.NewText(FieldSubject, subject))

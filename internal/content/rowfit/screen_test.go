@@ -81,6 +81,14 @@ func ignoreAccents(leaf query.Filter) query.Filter {
 	return query.NewFilter(predicate)
 }
 
+func TestScreenOfATermListRejectsARowWithoutAnyTerm(t *testing.T) {
+	terms := []query.Filter{query.NewConstant(true), bindScreenQuery(t, "zebra"), query.NewConstant(false), bindScreenQuery(t, "okapi")}
+	screen := match.NewScreen(query.Filter{Kind: query.KindTermList, Children: terms})
+	for text, expected := range map[string]bool{"a zebra": false, "an okapi": false, "a giraffe": true} {
+		assert.Equal(t, expected, Document{Members: []Member{NewText("text", text)}}.IsRejectedBy(screen), text)
+	}
+}
+
 func TestScreenKeepsARowWithUnreadContent(t *testing.T) {
 	screen := match.NewScreen(bindScreenQuery(t, "zebra"))
 	assert.True(t, Document{Members: []Member{NewText("text", "zebras")}}.IsRejectedBy(screen))

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxAutomatonCount bounds the passes over a text. Beyond it, a Matcher is faster.
-	maxAutomatonCount = 8
+	maxAutomatonCount = 32
 	// maxRunBytes of a run of a term are sought, in its maxRunCount longest runs.
 	maxRunBytes, maxRunCount = 8, 3
 )
@@ -55,9 +55,15 @@ func (s *Screen) compileFilter(filter query.Filter, buffers *normalizer) (compil
 	switch filter.Kind {
 	case query.KindPredicate:
 		return s.compilePredicate(*filter.Predicate, buffers)
-	case query.KindAnd, query.KindOr:
-		compiled.isOr = filter.Kind == query.KindOr
-		for _, child := range filter.Children {
+	case query.KindFalse:
+		compiled.isOr = true
+	case query.KindAnd, query.KindOr, query.KindTermList:
+		compiled.isOr = filter.Kind != query.KindAnd
+		children := filter.Children
+		if filter.Kind == query.KindTermList {
+			children = filter.GetListedTerms()
+		}
+		for _, child := range children {
 			operand := s.compileFilter(child, buffers)
 			// A word without a field name has the same operand for each field.
 			if operand.bits == nil || !slices.ContainsFunc(compiled.operands, operand.isSameTerm) {

@@ -99,8 +99,9 @@ func (s *Screen) compilePredicate(predicate query.Predicate, buffers *normalizer
 
 // listRunPatterns returns the runs of a needle, each with the spaces that adjoin it.
 func listRunPatterns(needle string) (patterns []string) {
-	for start, end := 0, 0; start < len(needle); start = end + 1 {
-		for end = start; end < len(needle) && asciiWordBytes[needle[end]] != ' '; {
+	for start := 0; start < len(needle); start++ {
+		end := start
+		for end < len(needle) && asciiWordBytes[needle[end]] != ' ' {
 			end++
 		}
 		if start == end {
@@ -113,7 +114,7 @@ func listRunPatterns(needle string) (patterns []string) {
 		if end-start <= maxRunBytes && strings.HasPrefix(needle[end:], " ") {
 			pattern += " "
 		}
-		patterns = append(patterns, pattern)
+		patterns, start = append(patterns, pattern), end
 	}
 	return patterns
 }

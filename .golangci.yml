@@ -134,7 +134,7 @@ linters:
         # Connectors with a protocol of their own take their settings from package network.
         non-http-source:
           list-mode: lax
-          files: ["**/internal/connector/postgres/**", "**/internal/connector/imap/**", "!$test"]
+          files: ["**/internal/connector/{mysql,postgres}/**", "**/internal/connector/imap/**", "!$test"]
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal/transport/httpsource
             - pkg: github.com/fedsearch/fedsearch/internal/transport/httppool

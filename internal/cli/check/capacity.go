@@ -19,7 +19,7 @@ import (
 const peersChange = "peers: the addresses of all nodes, so that a few of them hold each source's connections and quota"
 
 // defaultConnectionLimits holds what Dovecot allows a user, and PostgreSQL all users, unless configured otherwise.
-var defaultConnectionLimits = map[string]int{"imap": 10, "postgres": 100}
+var defaultConnectionLimits = map[string]int{"imap": 10, "mysql": 151, "postgres": 100}
 
 // checkLimits reports limits of which a node's share is less than one request.
 func (p *prober) checkLimits(fleetSize int) {

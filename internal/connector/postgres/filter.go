@@ -10,28 +10,15 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
 )
 
-const (
-	// maxSpellings bounds the values with which one keyword is compared. Beyond it a regular expression is used.
-	maxSpellings = 256
-	// maxNumberLength keeps a literal within the range of the type numeric.
-	maxNumberLength = 1000
-)
+// maxNumberLength keeps a literal within the range of the type numeric.
+const maxNumberLength = 1000
 
 // timeDomain holds the times that formatOutput shows.
-var timeDomain = store.TimeDomain{
-	Min:        time.Date(1, time.January, 1, 0, 0, 0, 0, time.UTC),
-	Max:        time.Date(9999, time.December, 31, 23, 59, 59, 999_999_000, time.UTC),
-	Resolution: time.Microsecond,
-}
-
-var sqlOperators = map[query.Operator]string{
-	query.OpEqual: "=", query.OpLess: "<", query.OpLessOrEqual: "<=", query.OpGreater: ">", query.OpGreaterOrEqual: ">=",
-}
+var timeDomain = store.MicrosecondDomain
 
 func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {
 	switch {
@@ -50,18 +37,7 @@ func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 
 // isSearch is true for a predicate that takes a regular expression.
 func isSearch(predicate *query.Predicate) bool {
-	return predicate.Type != query.Number && predicate.Type != query.Time && listExactSpellings(predicate) == nil
-}
-
-// listExactSpellings returns the values that satisfy a keyword equality, or nil if they cannot be listed.
-func listExactSpellings(predicate *query.Predicate) []string {
-	if predicate.Type != query.Keyword || predicate.Operator != query.OpEqual {
-		return nil
-	}
-	if pattern, isExact := spelling.ExpandKeyword(predicate.Value); isExact {
-		return pattern.ListSpellings(maxSpellings)
-	}
-	return nil
+	return predicate.Type != query.Number && predicate.Type != query.Time && store.ListExactSpellings(predicate) == nil
 }
 
 // filterFormatter writes the condition of one statement.
@@ -172,7 +148,7 @@ func (f *filterFormatter) formatDisjunction(operands []query.Filter) string {
 		case isSearch(predicate):
 			searchesByField[predicate.Field] = append(searchesByField[predicate.Field], predicate)
 		default:
-			spellingsByField[predicate.Field] = append(spellingsByField[predicate.Field], listExactSpellings(predicate)...)
+			spellingsByField[predicate.Field] = append(spellingsByField[predicate.Field], store.ListExactSpellings(predicate)...)
 		}
 	}
 	if ids != nil {
@@ -199,7 +175,7 @@ func (f *filterFormatter) formatNumberComparison(predicate *query.Predicate) str
 		constantType = "int8"
 	}
 	return field.formatAny(func(value string) string {
-		comparison := fmt.Sprintf("%s %s %s::%s", value, sqlOperators[predicate.Operator], f.statement.bind(predicate.Value), constantType)
+		comparison := fmt.Sprintf("%s %s %s::%s", value, store.SQLOperators[predicate.Operator], f.statement.bind(predicate.Value), constantType)
 		if !field.column.isInteger() {
 			// The server orders NaN and the infinities; to the engine they are not numbers.
 			comparison += fmt.Sprintf(" AND %s * 0 <> 'NaN'", value)

@@ -12,11 +12,9 @@ import (
 
 const (
 	// mailboxExpression is found in every keyword of which a part can match: Name <address>, an address beside a
-	// delimiter or between apostrophes, or an unreadableAddressExpression. The range &-) includes the apostrophe, so
+	// delimiter or between apostrophes, or an store.UnreadableAddressExpression. The range &-) includes the apostrophe, so
 	// that the expression needs no escape in an SQL literal.
-	mailboxExpression = `>|(^[&-)]|[]["(),:;<[:space:]]).*@|@.*[]["&-),:;<[:space:]]|` + unreadableAddressExpression
-	// unreadableAddressExpression is found in every keyword that satisfies match.IsUnreadableAddress.
-	unreadableAddressExpression = `=|IMCEA|mcea`
+	mailboxExpression = `>|(^[&-)]|[]["(),:;<[:space:]]).*@|@.*[]["&-),:;<[:space:]]|` + store.UnreadableAddressExpression
 
 	// unspacedCharacters includes the scripts that are written without spaces.
 	unspacedCharacters = `[^\u0001-\u0e00]`
@@ -26,11 +24,9 @@ const (
 )
 
 var (
-	invisibleCharacters = escapeToASCII(spelling.InvisibleCharacters)
-	// repairableExpression is found in every text that fold.Repair changes. The excluded block holds punctuation and symbols.
-	repairableExpression = `[\u0130\u0131\u0307` + invisibleCharacters + `]|[^\u0001-\u0e00\u1e00-\u2bff][ \t\r]*\n`
-	// unusualExpression is found in every text that can hide a word from its spelling.Pattern.
-	unusualExpression = irregularCharacters + "|" + repairableExpression
+	invisibleCharacters  = spelling.EscapeToASCII(spelling.InvisibleCharacters)
+	repairableExpression = spelling.RepairableExpression
+	unusualExpression    = spelling.UnusualExpression
 )
 
 func isLenientKeyword(predicate *query.Predicate) bool {
@@ -48,12 +44,12 @@ func formatRepair(value string) string {
 func (f *filterFormatter) formatMailboxSearch(field field, predicates []*query.Predicate) string {
 	var expressions []string
 	if !f.isIndexCondition && f.table.locale.isUTF8() {
-		expressions = f.mergeRegexps(predicates, formatKeywordRegexp)
+		expressions = f.mergeRegexps(predicates, store.FormatKeywordRegexp)
 		if !f.reserveRegexps(len(expressions), true) {
 			expressions = nil
 		}
 		if expressions != nil && store.AcceptsUnreadableAddresses(predicates) {
-			expressions[0] += "|" + unreadableAddressExpression
+			expressions[0] += "|" + store.UnreadableAddressExpression
 		}
 	}
 	return field.formatAny(func(value string) string {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/connpool"
-	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 // defaultPoolSize leaves a third of the 100 connections that PostgreSQL allows by default to other clients, however
@@ -33,19 +31,6 @@ const messageOverheadBytes = 64 << 10
 // the transfer of the rows over a slow link.
 const statementTimeoutFactor = 6
 
-type options struct {
-	store.Options `yaml:",inline"`
-
-	DSN      string `yaml:"dsn"`
-	Table    string `yaml:"table"`
-	IDColumn string `yaml:"id_column"`
-	// Columns maps a member of a row to its column. A member that is not a field is returned but not searched.
-	Columns map[string]string `yaml:"columns"`
-	// RowSecurity accepts that policies hide rows. By default a table whose policies apply to the user cannot be read.
-	RowSecurity bool          `yaml:"row_security"`
-	Proxy       network.Proxy `yaml:"proxy"`
-}
-
 // member is one member of a row, other than its id.
 type member struct {
 	name, columnName string
@@ -54,7 +39,7 @@ type member struct {
 }
 
 type connector struct {
-	options      options
+	options      store.TableOptions
 	members      []member
 	capabilities source.Capabilities
 	// timeout is the statement_timeout, which ends a query even if the request to cancel it is lost.
@@ -74,7 +59,7 @@ type connector struct {
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
 	spelling.BuildTables()
 	c := &connector{timeout: statementTimeoutFactor * environment.Timeout}
-	if err := cmp.Or(settings.DecodeOptions(&c.options), c.options.validate(settings)); err != nil {
+	if err := cmp.Or(settings.DecodeOptions(&c.options), c.options.Validate(settings)); err != nil {
 		return nil, err
 	}
 	connectionConfig, err := parseDSN(resolveFiles(c.options.DSN, settings))
@@ -96,7 +81,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	connectionConfig.RuntimeParams["client_encoding"] = "UTF8"
 	connectionConfig.RuntimeParams["application_name"] = cmp.Or(connectionConfig.RuntimeParams["application_name"], "fedsearch")
 
-	c.members = c.options.listMembers(settings.Fields)
+	for _, listed := range c.options.ListMembers(settings.Fields) {
+		c.members = append(c.members, member{name: listed.Name, columnName: listed.ColumnName, fieldType: listed.FieldType})
+	}
 	c.participantFields = listParticipantFields(settings)
 	cursorFormat := fmt.Sprintf("postgres %q %q %q", c.options.Table, c.options.IDColumn, c.options.Columns[keyset.TimeField])
 	c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat)
@@ -121,39 +108,6 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	return c, err
 }
 
-func (o *options) validate(settings *config.Source) error {
-	for _, required := range [][2]string{{"dsn", o.DSN}, {"table", o.Table}, {"id_column", o.IDColumn}} {
-		if required[1] == "" {
-			return settings.Errorf(required[0], "a value is required")
-		}
-	}
-	if _, ok := o.Columns["id"]; ok {
-		return settings.Errorf("columns.id", "the member \"id\" always holds id_column")
-	}
-	if field, ok := settings.Fields.Find("id"); ok && field.Type == query.Time {
-		return settings.Errorf("fields.id", "the field \"id\" cannot have the type time")
-	}
-	return nil
-}
-
-// listMembers returns the fields, then the other members of Columns.
-func (o *options) listMembers(fields query.Schema) []member {
-	var members []member
-	for _, field := range fields {
-		columnName := cmp.Or(o.Columns[field.Name], field.Name)
-		if field.Name == "id" {
-			columnName = o.IDColumn
-		}
-		members = append(members, member{name: field.Name, columnName: columnName, fieldType: field.Type})
-	}
-	for _, name := range slices.Sorted(maps.Keys(o.Columns)) {
-		if _, isField := fields.Find(name); !isField {
-			members = append(members, member{name: name, columnName: cmp.Or(o.Columns[name], name)})
-		}
-	}
-	return members
-}
-
 func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
 
 func (c *connector) GetDatasetName() string { return c.datasetName }
@@ -168,29 +122,11 @@ func (c *connector) Close() error {
 }
 
 func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
-	ids, err := keyset.DecodeLocators(request.Locators)
+	ids, after, err := keyset.DecodeRequest(&request)
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	if ids != nil {
-		request.Cursor = source.Cursor{}
-		request.Limit = len(ids)
-	}
-	after, err := keyset.DecodeCursor(request)
-	if err != nil {
-		return source.Cursor{}, err
-	}
-	// The driver and the builder each hold one row at a time.
-	chargedByteCount := 0
-	chargeAndYield := func(row *source.Row) error {
-		if growth := 2*len(row.JSON) - chargedByteCount; growth > 0 && request.Memory != nil {
-			if err := request.Memory.Reserve(growth); err != nil {
-				return err
-			}
-			chargedByteCount += growth
-		}
-		return yield(row)
-	}
+	chargeAndYield := store.ChargeLargestRow(request.Memory, yield)
 	return connpool.FetchPage(ctx, c.pool, chargeAndYield, func(ctx context.Context, s *session, emit func(*source.Row)) (source.Cursor, error) {
 		if err := s.refreshTable(ctx); err != nil {
 			return source.Cursor{}, err

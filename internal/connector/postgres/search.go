@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
@@ -35,9 +34,7 @@ const (
 
 // irregularCharacters is tested on its own: as a branch of another expression it would keep a trigram index from being
 // used. It is written with escapes, so that operators can repeat it in the condition of a partial index.
-var irregularCharacters = escapeToASCII(spelling.IrregularCharacters)
-
-func escapeToASCII(text string) string { return strings.Trim(strconv.QuoteToASCII(text), `"`) }
+var irregularCharacters = spelling.EscapeToASCII(spelling.IrregularCharacters)
 
 // formatRegexp returns an expression that every match of a keyword or text predicate contains, or "".
 func formatRegexp(predicate *query.Predicate) string {
@@ -48,7 +45,7 @@ func formatRegexp(predicate *query.Predicate) string {
 		}
 		return spelling.FormatPhraseRegexp(words, selectPhraseGap(predicate))
 	}
-	switch expression := formatKeywordRegexp(predicate); {
+	switch expression := store.FormatKeywordRegexp(predicate); {
 	case expression == "":
 		return ""
 	case predicate.Operator == query.OpPrefix:
@@ -56,15 +53,6 @@ func formatRegexp(predicate *query.Predicate) string {
 	default:
 		return "^" + expression + "$"
 	}
-}
-
-// formatKeywordRegexp is formatRegexp for a keyword, without anchors.
-func formatKeywordRegexp(predicate *query.Predicate) string {
-	if predicate.Operator == query.OpPrefix {
-		return spelling.ExpandPrefix(predicate.Value).FormatRegexp()
-	}
-	pattern, _ := spelling.ExpandKeyword(predicate.Value)
-	return pattern.FormatRegexp()
 }
 
 // mergeRegexps returns few expressions that together match what the results of format for predicates match.

@@ -13,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/connector/directory"
 	"github.com/fedsearch/fedsearch/internal/connector/imap"
+	"github.com/fedsearch/fedsearch/internal/connector/mysql"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/connector/opensearch"
 	"github.com/fedsearch/fedsearch/internal/connector/postgres"
@@ -26,6 +27,7 @@ var openerByType = map[string]func(*config.Source, source.Environment) (source.C
 	"directory":  directory.Open,
 	"gateway":    native.OpenGateway,
 	"imap":       imap.Open,
+	"mysql":      mysql.Open,
 	"native":     native.Open,
 	"opensearch": opensearch.Open,
 	"postgres":   postgres.Open,

@@ -142,3 +142,17 @@ func DecodeLocators(locators []string) (ids []string, _ error) {
 	}
 	return ids, nil
 }
+
+// DecodeRequest returns the ids of the locators of request, or else the key after which it resumes. With locators, it
+// sets the cursor and the limit of request to those of a reply that has all their rows.
+func DecodeRequest(request *source.PageRequest) (ids []string, after *Key, _ error) {
+	ids, err := DecodeLocators(request.Locators)
+	if err != nil {
+		return nil, nil, err
+	}
+	if ids != nil {
+		request.Cursor, request.Limit = source.Cursor{}, len(ids)
+	}
+	after, err = DecodeCursor(*request)
+	return ids, after, err
+}

@@ -24,6 +24,7 @@ var entryByType = map[string]string{
 	"directory":  "path: /mnt/cases",
 	"gateway":    fields + "url: http://127.0.0.1:1/mail\nmax_cursor_bytes: 20\nsortable: true",
 	"imap":       "url: imap://127.0.0.1:1/INBOX\nusername: dana\npassword: first\nsortable: true",
+	"mysql":      fields + "dsn: mysql://reader:first@127.0.0.1:1/cases\ntable: tickets\nid_column: id",
 	"native":     fields + "url: http://127.0.0.1:1\nsortable: true\nconstants: {site: paris}",
 	"opensearch": fields + "url: http://127.0.0.1:1\nindex: cases\nid_field: id\npaths: {}",
 	"postgres":   fields + "dsn: postgres://reader:first@127.0.0.1:1/cases\ntable: tickets\nid_column: id\ncolumns: {}",

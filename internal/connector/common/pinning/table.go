@@ -46,6 +46,18 @@ var nativeRuleByPath = map[string]rule{
 	"upstream": ignoreHarmless,
 }
 
+var tableRuleByPath = map[string]rule{
+	"columns": pinFieldPath,
+	// The database and the search_path of dsn are the dataset name.
+	"dsn":        ignorePinnedByPlan,
+	"table":      ignorePinnedByPlan,
+	"id_column":  ignorePinnedByPlan,
+	"ordered_by": ignorePinnedByPlan,
+
+	"proxy":        ignoreHarmless,
+	"row_security": ignoreHarmless,
+}
+
 var ruleByPathByType = map[string]map[string]rule{
 	"directory": {
 		"path":           ignorePinnedByPlan, // It is the dataset name.
@@ -91,17 +103,8 @@ var ruleByPathByType = map[string]map[string]rule{
 		"regexp_queries":   ignoreHarmless,
 		"source_filtering": ignoreHarmless,
 	},
-	"postgres": {
-		"columns": pinFieldPath,
-		// The database and the search_path of dsn are the dataset name.
-		"dsn":        ignorePinnedByPlan,
-		"table":      ignorePinnedByPlan,
-		"id_column":  ignorePinnedByPlan,
-		"ordered_by": ignorePinnedByPlan,
-
-		"proxy":        ignoreHarmless,
-		"row_security": ignoreHarmless,
-	},
+	"mysql":    tableRuleByPath,
+	"postgres": tableRuleByPath,
 	"rest": {
 		"preset":                pinForAllStreams,
 		"request.method":        pinUnlessDefault("GET"),

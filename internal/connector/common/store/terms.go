@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/query"
 )
 
@@ -90,4 +91,30 @@ func AcceptsUnreadableAddresses(keywords []*query.Predicate) bool {
 	return IsAnyLenient(keywords) && slices.ContainsFunc(keywords, func(keyword *query.Predicate) bool {
 		return keyword.Operator == query.OpPrefix || strings.Contains(keyword.Value, "@")
 	})
+}
+
+// UnreadableAddressExpression is found in every keyword that satisfies match.IsUnreadableAddress.
+const UnreadableAddressExpression = `=|IMCEA|mcea`
+
+// FormatKeywordRegexp returns an expression without anchors that every match of a keyword predicate contains, or "".
+func FormatKeywordRegexp(predicate *query.Predicate) string {
+	if predicate.Operator == query.OpPrefix {
+		return spelling.ExpandPrefix(predicate.Value).FormatRegexp()
+	}
+	pattern, _ := spelling.ExpandKeyword(predicate.Value)
+	return pattern.FormatRegexp()
+}
+
+// ListExactSpellings returns the values that satisfy a keyword equality, with ASCII letters in lower case, or nil if they
+// cannot be listed.
+func ListExactSpellings(predicate *query.Predicate) []string {
+	// maxSpellings bounds the values with which one keyword is compared. Beyond it a regular expression is used.
+	const maxSpellings = 256
+	if predicate.Type != query.Keyword || predicate.Operator != query.OpEqual {
+		return nil
+	}
+	if pattern, isExact := spelling.ExpandKeyword(predicate.Value); isExact {
+		return pattern.ListSpellings(maxSpellings)
+	}
+	return nil
 }

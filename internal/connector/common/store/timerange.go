@@ -48,3 +48,10 @@ func (d TimeDomain) ComputeRange(predicate *query.Predicate) TimeRange {
 	}
 	return result
 }
+
+// MicrosecondDomain holds the times of RFC 3339, at the resolution of an SQL database.
+var MicrosecondDomain = TimeDomain{
+	Min:        time.Date(1, time.January, 1, 0, 0, 0, 0, time.UTC),
+	Max:        time.Date(9999, time.December, 31, 23, 59, 59, 999_999_000, time.UTC),
+	Resolution: time.Microsecond,
+}

@@ -1,0 +1,69 @@
+package mysql
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
+)
+
+// address is a parsed dsn.
+type address struct {
+	host, hostPort, user, password, database string
+	// tls is nil for a connection in plain text.
+	tls *tls.Config
+}
+
+var parameterNames = []string{"sslmode", "sslrootcert", "sslcert", "sslkey"}
+
+// parseDSN reads a URL with the TLS parameters of PostgreSQL. Its errors do not repeat dsn, which holds a password.
+func parseDSN(dsn string, settings *config.Source) (*address, error) {
+	malformedErr := errors.New("expected mysql://user:password@host:port/database, with special characters percent-encoded")
+	parsed, err := url.Parse(dsn)
+	if err != nil || (parsed.Scheme != "mysql" && parsed.Scheme != "mariadb") || parsed.Fragment != "" {
+		return nil, malformedErr
+	}
+	result := &address{host: parsed.Hostname(), user: parsed.User.Username(), database: strings.Trim(parsed.Path, "/")}
+	result.hostPort = net.JoinHostPort(result.host, cmp.Or(parsed.Port(), "3306"))
+	result.password, _ = parsed.User.Password()
+	parameters, err := url.ParseQuery(parsed.RawQuery)
+	if err != nil || result.host == "" || result.user == "" || result.database == "" || strings.Contains(result.database, "/") {
+		return nil, malformedErr
+	}
+	for name := range maps.Keys(parameters) {
+		if !slices.Contains(parameterNames, name) {
+			return nil, errors.New("expected only the parameters " + strings.Join(parameterNames, ", "))
+		}
+	}
+	result.tls, err = buildTLSConfig(result.host, parameters, settings)
+	return result, err
+}
+
+// buildTLSConfig defaults to sslmode=verify-full, unless host is loopback and no certificate is named.
+func buildTLSConfig(host string, parameters url.Values, settings *config.Source) (*tls.Config, error) {
+	files := network.TLSOptions{
+		CAFile: parameters.Get("sslrootcert"), CertificateFile: parameters.Get("sslcert"), KeyFile: parameters.Get("sslkey"),
+	}
+	mode := parameters.Get("sslmode")
+	if mode == "disable" || (mode == "" && config.IsLoopbackHost(host) && files == network.TLSOptions{}) {
+		return nil, nil
+	}
+	if mode != "" && mode != "require" && mode != "verify-full" {
+		return nil, errors.New("expected sslmode to be disable, require or verify-full")
+	}
+	tlsConfig, err := files.BuildConfig(settings)
+	if err != nil {
+		return nil, errors.New("expected sslrootcert, sslcert and sslkey to name readable PEM files, the last two together")
+	}
+	tlsConfig.ServerName = host
+	// As in libpq, require encrypts without a verification unless a root certificate is named.
+	tlsConfig.InsecureSkipVerify = mode == "require" && files.CAFile == ""
+	return tlsConfig, nil
+}

@@ -27,8 +27,15 @@ type Gateway struct {
 	SourceTimeout time.Duration `yaml:"source_timeout"`
 	// MaxScanRequests is the number of source requests after which a reply ends, however few rows it holds.
 	MaxScanRequests int `yaml:"max_scan_requests"`
+	OCR             OCR `yaml:"ocr"`
 	// Sources is sorted by name.
 	Sources []Source `yaml:"-"`
+}
+
+// OCR configures the recognition of text in images and scanned pages.
+type OCR struct {
+	// Languages names the models of Tesseract. Without any, OCR is off.
+	Languages []string `yaml:"languages"`
 }
 
 // GatewayAuth says who may use a gateway. If both tokens and a certificate authority are set, a client needs both.
@@ -70,6 +77,9 @@ func LoadGateway(path string) (*Gateway, error) {
 	g.LogLevel = shared.LogLevel
 	g.MemoryLimit, g.MemoryLimitWarning = ByteSize(shared.MemoryLimit), shared.MemoryLimitWarning
 	g.Sources = shared.Sources
+	for index := range g.Sources {
+		g.Sources[index].OCR = g.OCR
+	}
 	for _, field := range []*string{&g.TLS.CertFile, &g.TLS.KeyFile, &g.Auth.TokenFile, &g.Auth.ClientCAFile} {
 		*field = resolvePath(path, *field)
 	}
@@ -80,6 +90,8 @@ func (g *Gateway) validate(root element) error {
 	switch {
 	case g.Auth.ClientCAFile != "" && g.TLS.CertFile == "":
 		return root.find("auth", "client_ca_file").errorf("requires tls.cert_file and tls.key_file")
+	case !root.find("ocr").isNull() && len(g.OCR.Languages) == 0:
+		return root.find("ocr").errorf("expected languages, such as {languages: [eng]}")
 	case len(g.Auth.ClientNames) > 0 && g.Auth.ClientCAFile == "":
 		return root.find("auth", "client_names").errorf("requires auth.client_ca_file")
 	}

@@ -57,6 +57,8 @@ type Source struct {
 	// Participants lists the fields that name people, besides those that do so by their name.
 	Participants []string `yaml:"participants"`
 
+	// OCR is the setting of the gateway whose source this is.
+	OCR OCR `yaml:"-"`
 	// BeforeFileRead, if set, receives each result of ResolvePath before the connector reads that file.
 	BeforeFileRead func(path string) `yaml:"-"`
 
@@ -242,6 +244,9 @@ func (s *Source) ListResolvedPaths() []string {
 func (s *Source) ComputeDigest() [sha256.Size]byte {
 	hash := sha256.New()
 	writeNode(hash, s.entry.Node)
+	for _, language := range s.OCR.Languages {
+		fmt.Fprintf(hash, "ocr %q;", language)
+	}
 	return [sha256.Size]byte(hash.Sum(nil))
 }
 

@@ -72,7 +72,7 @@ func (c *connector) GetDatasetName() string { return filepath.Clean(c.options.Pa
 
 func (c *connector) DescribeScope() string {
 	return "the regular files below the directory " + c.GetDatasetName() + ", without the targets of symbolic links; " +
-		c.FormatTimeNotice()
+		c.FormatTimeNotice() + c.GetRecognizer().FormatScope()
 }
 
 // accessRoot is runBlocking for an access to the root. That is opened for each call, so a share may be mounted or

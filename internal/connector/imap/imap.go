@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/connpool"
@@ -61,6 +62,8 @@ type connector struct {
 	getAccessToken accessTokenGetter
 	mailboxes      mailboxDirectory
 	environment    source.Environment
+	// recognizer is nil without OCR.
+	recognizer *ocr.Recognizer
 	// needsUIDOnly is true once a connection has seen that the server limitsView.
 	needsUIDOnly atomic.Bool
 	// minRoundTrip is about the least time.Duration that a pipeline has taken.
@@ -80,6 +83,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, err
 	}
 	c.environment = environment
+	if c.recognizer, err = ocr.Open(settings); err != nil {
+		return nil, err
+	}
 	c.endpoint, err = c.options.parseEndpoint(settings)
 	if err != nil {
 		return nil, err

@@ -157,7 +157,7 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 		}
 		parsed.usesStructure = true
 	}
-	planner := sectionPlanner{readsAttachments: r.readsAttachments, fetched: items.sections}
+	planner := sectionPlanner{readsAttachments: r.readsAttachments, readsImages: r.recognizer != nil, fetched: items.sections}
 	parsed.root = planner.buildMessage(items.structure, "", scope{})
 	setHeader(parsed.root, header)
 	parsed.defaultEncoded = planner.defaultEncoded
@@ -184,7 +184,7 @@ func computeMaxTextBytes(maxRowBytes int) int {
 func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err error) {
 	var readFile email.FileReader
 	if o.readsAttachments {
-		readFile = o.readFile
+		readFile, parsed.root.ReadsImages = o.readFile, o.recognizer != nil
 	}
 	content, err := parsed.root.Extract(readFile)
 	if err != nil {
@@ -262,6 +262,9 @@ func buildExcludedRow(document rowfit.Document, reason source.UnreadReason) (sou
 }
 
 func (o *operation) readFile(name, mediaType string, content []byte) ([]email.Attachment, []string, error) {
+	if o.recognizer != nil {
+		defer source.GetMonitor(o.ctx).SuspendTimeout()()
+	}
 	result, err := o.extractor.ReadFile(o.ctx, extract.File{Name: name, MediaType: mediaType, Content: content})
 	return result.Texts, result.UnsearchableParts, err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -32,7 +33,8 @@ func (c *connector) DescribeScope() string {
 	if c.options.MailboxesPrefix != "" {
 		owners = append(owners, "the mailboxes under "+c.options.MailboxesPrefix)
 	}
-	return fmt.Sprintf("%s of %s on %s", folders, cmp.Or(strings.Join(owners, " and "), owner), c.endpoint.host)
+	return fmt.Sprintf("%s of %s on %s", folders, cmp.Or(strings.Join(owners, " and "), owner), c.endpoint.host) +
+		c.recognizer.FormatScope()
 }
 
 // describeMailboxes puts the names in angle brackets, which no name contains. A client that compares scopes removes them.
@@ -66,3 +68,5 @@ func (c *connector) ListValues(ctx context.Context, field string, maxAge time.Du
 		return newValueSet(mailboxes), err
 	})
 }
+
+func (c *connector) GetRecognizer() *ocr.Recognizer { return c.recognizer }

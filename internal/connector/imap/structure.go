@@ -72,10 +72,10 @@ func countLeafBytes(structure wire.Value, depth int) (textBytes, totalBytes int)
 
 // sectionPlanner builds a message from its BODYSTRUCTURE, and lists the sections that its row needs.
 type sectionPlanner struct {
-	readsAttachments bool
-	fetched          map[string][]byte
-	sections         []section
-	defaultEncoded   []section
+	readsAttachments, readsImages bool
+	fetched                       map[string][]byte
+	sections                      []section
+	defaultEncoded                []section
 }
 
 // buildMessage returns the body of a message. prefix is the message's own section with a dot, or "".
@@ -89,7 +89,7 @@ func (p *sectionPlanner) buildMessage(structure wire.Value, prefix string, enclo
 // buildPart returns the part whose body is the section called name. The names of its children start with childPrefix.
 func (p *sectionPlanner) buildPart(structure wire.Value, name, childPrefix string, enclosing scope) *email.Part {
 	part, children, byteCount := parseStructure(structure)
-	role := part.GetRole()
+	role := part.SelectRole(p.readsImages)
 	inner := scope{depth: enclosing.depth + 1, isAttachment: enclosing.isAttachment || role == email.RoleAttachment}
 	if role == email.RoleUnread || (inner.isAttachment && !p.readsAttachments) || inner.depth > maxStructureDepth {
 		return part

@@ -18,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -149,7 +150,8 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	switch {
 	case options.Path == "":
 		return refuse(reasonNotDownloadable)
-	case textlessTypePattern.MatchString(file.MediaType):
+	case textlessTypePattern.MatchString(file.MediaType) &&
+		(r.extractor.OCR == nil || !strings.HasPrefix(strings.ToLower(file.MediaType), "image/")):
 		return refuse(extract.ReasonUnsupported)
 	case attachment.Get(options.Size).Int() > maxFileBytes:
 		return refuse(extract.ReasonTooLarge)
@@ -216,3 +218,7 @@ func (r *rowReader) readDownload(ctx context.Context, file extract.File, content
 	}
 	return result, err
 }
+
+func (c *connector) GetRecognizer() *ocr.Recognizer { return c.recognizer }
+
+func (p *partitionedConnector) GetRecognizer() *ocr.Recognizer { return p.base.recognizer }

@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
@@ -31,6 +32,8 @@ type connector struct {
 	settings    *config.Source
 	client      *http.Client
 	environment source.Environment
+	// recognizer is nil without OCR.
+	recognizer *ocr.Recognizer
 	// baseURL starts the address of every request. Replies contribute values to later requests, never addresses.
 	baseURL         *url.URL
 	placeholderUses map[string]placeholderUse
@@ -65,6 +68,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		settings:  settings, addressID: pinning.GetScopeID(settings),
 	}
 	c.environment = environment
+	if c.recognizer, err = ocr.Open(settings); err != nil {
+		return nil, err
+	}
 	c.baseURL, err = c.ParseURL(c.URL)
 	if err != nil {
 		return nil, settings.Errorf("url", "%v", err)

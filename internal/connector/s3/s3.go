@@ -118,5 +118,5 @@ func (c *connector) DescribeScope() string {
 	if c.Prefix != "" {
 		scope += fmt.Sprintf(" whose keys start with %q", c.Prefix)
 	}
-	return scope + "; " + c.FormatTimeNotice()
+	return scope + "; " + c.FormatTimeNotice() + c.GetRecognizer().FormatScope()
 }

@@ -57,7 +57,7 @@ type FileReader func(name, mediaType string, content []byte) (texts []Attachment
 
 // Extract returns the content of a message. With a nil readFile it reads no part of RoleAttachment.
 func (p *Part) Extract(readFile FileReader) (Content, error) {
-	return (&extractor{readFile: readFile}).extractContent(p)
+	return (&extractor{readFile: readFile, readsImages: p.ReadsImages}).extractContent(p)
 }
 
 func (e *extractor) extractContent(message *Part) (Content, error) {
@@ -71,7 +71,7 @@ func (e *extractor) extractContent(message *Part) (Content, error) {
 // ExtractWithHeader is Extract for a message that is itself a file: Text starts with the main header fields, and
 // includes what lies outside the parts.
 func (p *Part) ExtractWithHeader(readFile FileReader) (Content, error) {
-	e := extractor{readFile: readFile, isFile: true}
+	e := extractor{readFile: readFile, isFile: true, readsImages: p.ReadsImages}
 	return e.extractContent(&Part{MediaType: "message/rfc822", Children: []*Part{p}})
 }
 
@@ -100,6 +100,8 @@ type extractor struct {
 	err       error
 	// isFile is true for ExtractWithHeader.
 	isFile bool
+	// readsImages is Part.ReadsImages of the message.
+	readsImages bool
 }
 
 // textCollector receives the text of the body, or of one attachment.
@@ -162,7 +164,7 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	if leading != nil {
 		e.addUndisplayedPart(leading, collector, depth)
 	}
-	switch role := part.GetRole(); {
+	switch role := part.SelectRole(e.readsImages); {
 	case role == RoleUnread:
 		e.addUnsearchable(name, part.getUnreadReason())
 	case depth > maxNestingDepth:

@@ -34,6 +34,8 @@ type Part struct {
 	// Children holds the parts of a multipart, or the one message inside a message/rfc822. If it is nil, they are parsed
 	// from Body.
 	Children []*Part
+	// ReadsImages, on the part that is extracted, makes every image below it an attachment.
+	ReadsImages bool
 
 	// rawHeader is set only by Parse and SetRawHeader.
 	rawHeader []byte
@@ -102,6 +104,14 @@ func (p *Part) GetRole() Role {
 	default:
 		return RoleAttachment
 	}
+}
+
+// SelectRole is GetRole for a message that has this ReadsImages.
+func (p *Part) SelectRole(readsImages bool) Role {
+	if readsImages && strings.HasPrefix(p.MediaType, "image/") {
+		return RoleAttachment
+	}
+	return p.GetRole()
 }
 
 // IsMessage reports whether the part holds another message.

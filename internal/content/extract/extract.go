@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -38,6 +39,7 @@ type Reason string
 const (
 	ReasonDamaged        Reason = "damaged"
 	ReasonEncrypted      Reason = "encrypted"
+	ReasonImage          Reason = "image"
 	ReasonPicture        Reason = "picture"
 	ReasonScanned        Reason = "scanned"
 	ReasonTooDeep        Reason = "nested too deeply"
@@ -86,6 +88,8 @@ type Extractor struct {
 	MaxFileMemoryBytes int
 	// outlookItem is set by ReadOutlookItem.
 	outlookItem *OutlookItem
+	// OCR, unless nil, reads images and scanned pages.
+	OCR *ocr.Recognizer
 
 	// missingBytes is the part of MaxFileMemoryBytes that this node lacks. A file that needs any of it fails with newShortageError.
 	missingBytes     int
@@ -112,7 +116,7 @@ func (e *Extractor) SetFileMemory(maxBytes, availableBytes int, newShortageError
 	e.newShortageError = newShortageError
 }
 
-// ReadFile returns the text of file. An error is that of ctx, of the memory account or of SetFileMemory,
+// ReadFile returns the text of file. An error is that of ctx, of the memory account, of OCR or of SetFileMemory,
 // unchanged. The result does not refer to file.Content, and is not charged.
 func (e *Extractor) ReadFile(ctx context.Context, file File) (Result, error) {
 	result, err := e.readWithLock(ctx, file, 1)

@@ -19,7 +19,7 @@ type extraction struct {
 	// reservedBytes is the working memory of the open parts. remainingMemoryBytes also counts the text so far.
 	reservedBytes, remainingMemoryBytes       int
 	remainingTextBytes, remainingDecodedBytes int
-	fileCount, depth                          int
+	fileCount, depth, ocrPageCount            int
 	// part is the innermost open part.
 	part *part
 }

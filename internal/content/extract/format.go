@@ -22,7 +22,9 @@ func (x *extraction) readFile(file File) error {
 	if read := detectFormat(file); read != nil {
 		return read(x, file)
 	}
-	if isMedia, reason := classifyMedia(file.Content); isMedia {
+	if isMedia, reason := classifyMedia(file.Content); isMedia && reason == ReasonImage {
+		return x.readImage(file.Content)
+	} else if isMedia {
 		return partError{reason}
 	}
 	return x.readText(file)

@@ -58,11 +58,13 @@ func isOfficePart(name string) bool {
 // table or diagram, unless isPreview holds its base name.
 func (x *extraction) addPackageMedia(media []*zip.File, isPreview map[string]bool, hasText bool) error {
 	if len(media) > 0 && !hasText {
-		x.addReason(ReasonScanned)
+		x.addLargePicture()
 	}
 	for _, entry := range media {
 		var err error
 		switch extension, reason := getExtension(entry.Name), ClassifyName(entry.Name); {
+		case x.extractor.OCR != nil && HasOCRExtension(entry.Name):
+			err = x.addPackageFile(entry)
 		case reason == "image" || extension == ".wdp" || extension == ".wmf" || extension == ".svm":
 			if !slices.Contains(x.part.reasons, ReasonScanned) {
 				x.addReason(ReasonPicture)

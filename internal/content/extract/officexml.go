@@ -103,7 +103,7 @@ func (h *officeHandler) startElement(element *xmlElement) error {
 		width, _ := strconv.ParseFloat(element.getAttribute("cx"), 64)
 		height, _ := strconv.ParseFloat(element.getAttribute("cy"), 64)
 		if h.isInPicture && width*height >= minScanArea*unitsPerInch*unitsPerInch {
-			h.x.addReason(ReasonScanned)
+			h.x.addLargePicture()
 		}
 	}
 	return h.markupHandler.startElement(element)

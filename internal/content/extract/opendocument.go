@@ -144,7 +144,7 @@ func (h *openDocumentHandler) startElement(element *xmlElement) error {
 		h.frameArea = 0
 	case "image":
 		if h.frameArea >= minScanArea {
-			h.x.addReason(ReasonScanned)
+			h.x.addLargePicture()
 		}
 	}
 	return h.markupHandler.startElement(element)

@@ -16,10 +16,20 @@ func isPDF(content []byte) bool {
 	return index == 0 || (index > 0 && bytes.Contains(content[max(0, len(content)-searchBytes):], []byte("%%EOF")))
 }
 
-func (x *extraction) readPDF(file File) error { return pdf.Read(x.ctx, file.Content, pdfSink{x}) }
+func (x *extraction) readPDF(file File) error {
+	var scannedPages []int
+	if err := x.recordFailure(pdf.Read(x.ctx, file.Content, pdfSink{x, &scannedPages})); err != nil {
+		return err
+	}
+	return x.readScannedPages(file.Content, scannedPages)
+}
 
 // pdfSink adds the content of a PDF file to the open part.
-type pdfSink struct{ x *extraction }
+type pdfSink struct {
+	x *extraction
+	// scannedPages collects the numbers of the pages that are left to OCR.
+	scannedPages *[]int
+}
 
 func (s pdfSink) WriteText(text string) error { return s.x.writeVerbatim(&s.x.part.body, text) }
 func (s pdfSink) WriteNote(text string) error { return s.x.writeNote(text) }

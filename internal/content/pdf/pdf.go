@@ -68,6 +68,12 @@ type Sink interface {
 	Release(byteCount int)
 }
 
+// ScanSink is a Sink that may recognize the text of scanned pages.
+type ScanSink interface {
+	// DeferScannedPage reports whether the sink takes over the page, which count from 1. It is then no fault.
+	DeferScannedPage(pageNumber int) bool
+}
+
 // reader holds one open file. After an error of the sink, its methods do nothing and return zero values.
 type reader struct {
 	ctx   context.Context
@@ -84,6 +90,7 @@ type reader struct {
 	layout            layout
 	// hasPicture is true if a page may show text as an image or as outlines, and hasScan if that may be most of its text.
 	hasPicture, hasScan bool
+	pageCount           int
 }
 
 // Read writes the text of a file to sink. It returns only an error of ctx or of sink.
@@ -205,6 +212,7 @@ func (r *reader) readPages(node, inherited types.Dict, depth int) (pageCount int
 		}
 	}
 	if node["Kids"] == nil {
+		r.pageCount++
 		r.readPage(node, attributes)
 		return 1
 	}
@@ -236,6 +244,9 @@ func (r *reader) readPage(page, attributes types.Dict) {
 		p.runAppearance(r.getDictionary(annotation))
 	}
 	if p.isScanned() {
+		if scans, canRecognize := r.sink.(ScanSink); canRecognize && scans.DeferScannedPage(r.pageCount) {
+			return
+		}
 		r.hasScan = true
 		r.addFault(FaultScanned)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -25,6 +26,8 @@ const (
 	MaxPipelineDepth = 256
 	// rowCost lets a page scan 1,200 files.
 	rowCost = 100
+	// ocrRowCost lets it scan 120, since a scanned page takes seconds.
+	ocrRowCost = 1000
 )
 
 // The fields that a listing gives, besides the id and the time.
@@ -80,6 +83,8 @@ type Reader struct {
 	environment  source.Environment
 	capabilities source.Capabilities
 	scans        *scanQueue
+	// recognizer is nil without OCR.
+	recognizer *ocr.Recognizer
 }
 
 // NewReader validates the settings that all stores have.
@@ -93,6 +98,13 @@ func NewReader(settings *config.Source, environment source.Environment, store St
 		HasLocators: true, HasContent: true, MaxFileMemoryBytes: environment.MaxFileMemoryBytes,
 		FileLimit: &source.FileLimit{SettingName: "max_file_bytes", MaxBytes: int(options.MaxFileBytes)},
 		Notices:   []source.Notice{{Field: source.TimeField, Code: api.SourceUploadTime, Detail: r.FormatTimeNotice()}},
+	}
+	var err error
+	if r.recognizer, err = ocr.Open(settings); err != nil {
+		return nil, err
+	}
+	if r.recognizer != nil {
+		r.capabilities.RowCost = ocrRowCost
 	}
 	for _, field := range schema {
 		if field.Pushdown == query.PushdownNone {
@@ -113,6 +125,8 @@ func NewReader(settings *config.Source, environment source.Environment, store St
 }
 
 func (r *Reader) Capabilities() source.Capabilities { return r.capabilities }
+
+func (r *Reader) GetRecognizer() *ocr.Recognizer { return r.recognizer }
 
 // FindRecord asks the listing, so that an id is requested as a path only if it is the key of a row. A server that
 // resolves "..", or an empty key, could otherwise lead out of the prefix.

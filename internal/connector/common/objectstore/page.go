@@ -3,7 +3,9 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -19,6 +21,8 @@ import (
 const (
 	// maxDownloadBytes bounds the objects of one reply, unless it has only one, and with that its memory.
 	maxDownloadBytes = 16 << 20
+	// maxOCRFileCount bounds the images and PDFs of one reply if they may need OCR, and with that its duration.
+	maxOCRFileCount = 16
 	// depthReduction divides the downloads in flight after a refusal of memory.
 	depthReduction = 8
 	// maxListingCount bounds the listings that one reply reads to find its first row.
@@ -62,6 +66,7 @@ type operation struct {
 	// entries have not been yielded yet.
 	entries       []*entry
 	downloadBytes int64
+	ocrFileCount  int
 	// ordinal counts the listed keys. Its start depends on the cursor, so that the keys of two replies do not appear adjacent.
 	ordinal    uint16
 	downloader Downloader
@@ -73,6 +78,7 @@ func (r *Reader) newOperation(request source.PageRequest) *operation {
 		pushed: match.Compile(request.Filter), extractions: semaphore.NewWeighted(maxExtractionCount),
 	}
 	o.extractor = extract.New(&o.account)
+	o.extractor.OCR = r.recognizer
 	o.fileMemory = r.environment.SelectFileMemory(&request)
 	o.extractor.SetFileMemory(o.fileMemory.Limit.MaxFileMemoryBytes, o.fileMemory.Available.MaxFileMemoryBytes, o.fileMemory.NewShortageError)
 	o.downloader = r.store.NewDownloader(DownloadLimits{
@@ -183,8 +189,11 @@ func (o *operation) addEntry(listed Object, previousKey string, after position) 
 	}
 	isDownloaded := added.needsContent && o.GetUnreadReason(&listed, o.fileMemory.Limit) == "" && listed.Size > 0
 	if isDownloaded {
-		if o.downloadBytes > 0 && o.downloadBytes+listed.Size > maxDownloadBytes {
+		if (o.downloadBytes > 0 && o.downloadBytes+listed.Size > maxDownloadBytes) || o.ocrFileCount == maxOCRFileCount {
 			return false, nil
+		}
+		if o.recognizer != nil && (extract.HasOCRExtension(listed.Key) || strings.EqualFold(path.Ext(listed.Key), ".pdf")) {
+			o.ocrFileCount++
 		}
 		o.downloadBytes += listed.Size
 	}

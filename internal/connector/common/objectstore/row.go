@@ -44,10 +44,12 @@ func (r *Reader) GetMaxFileBytes(environment source.Environment) int64 {
 // GetUnreadReason returns why an object is not worth a download, or "".
 func (r *Reader) GetUnreadReason(listed *Object, environment source.Environment) extract.Reason {
 	switch reason := extract.ClassifyName(listed.Key); {
-	case reason != "" || listed.Size <= r.GetMaxFileBytes(environment):
+	case reason != "" && (r.recognizer == nil || !extract.HasOCRExtension(listed.Key)):
 		return reason
-	default:
+	case listed.Size > r.GetMaxFileBytes(environment):
 		return extract.ReasonTooLarge
+	default:
+		return ""
 	}
 }
 

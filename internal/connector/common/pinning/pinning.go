@@ -11,6 +11,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -36,6 +39,11 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 	}
 	if namer, hasName := source.As[source.DatasetNamer](inner); hasName {
 		h.Common += xxh3.HashString(namer.GetDatasetName())
+	}
+	if user, canRecognize := source.As[ocr.User](inner); canRecognize && user.GetRecognizer() != nil {
+		for _, name := range []string{email.FieldAttachmentText, email.FieldText, query.UnsearchablePartsField} {
+			h.ValueByField[name] += xxh3.HashString(user.GetRecognizer().GetVersion())
+		}
 	}
 	for alias, target := range settings.Aliases {
 		h.ValueByField[alias] += h.ValueByField[target]

@@ -43,7 +43,7 @@ type mailboxKeys struct {
 }
 
 func (w *timeWalk) newMailboxMerge(mailboxes []mailbox) *mailboxMerge {
-	w.writesHints = w.MaxHintBytes >= minHintBytes && w.capabilities.MaxHintBytes > 0
+	w.writesHints = w.MaxHintBytes >= minHintBytes
 	m := &mailboxMerge{timeWalk: w, mailboxes: mailboxes, searchByIndex: map[int]mailboxKeys{}}
 	m.remainders = m.decodeHint()
 	return m

@@ -127,6 +127,8 @@ func TestNextPageTakesOneRoundTrip(t *testing.T) {
 	}{
 		{mailboxes, "from:user07@example.com", 9, 360},
 		{mailboxes, "participants:user07@example.com time>=2020-09-15", 9, 312},
+		{mailboxes, "*", 9, 7200},
+		{mailboxes, period, 9, 1200},
 		{account.FormatEntry("INBOX"), "*", 2, 1700},
 		{account.FormatEntry("*"), period, 3, 400},
 		{account.FormatEntry("INBOX") + "time_source: arrival", "from:user07@example.com", 2, 85},
@@ -137,6 +139,7 @@ func TestNextPageTakesOneRoundTrip(t *testing.T) {
 				opened := openWarmConnector(t, server, test.entry, test.warmCount)
 				request := conformance.NewRequest(t, opened, test.text)
 				request.Order, request.Limit, request.UsesContract = order, 50, true
+				request.MaxHintBytes = opened.capabilities.MaxHintBytes
 				checkRoundTrips(t, opened, request, test.rowCount)
 			})
 		}

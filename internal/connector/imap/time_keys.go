@@ -111,8 +111,7 @@ func (k *keySearch) planSegments(folders []folder) (segments []*segment, horizon
 	segments = k.listSegments(folders, horizon, true)
 	if k.planned.guessesBodies && k.operation.canGuessBodies() {
 		for _, current := range segments {
-			current.prefetch, current.guessKey = k.prefetch, k.buildPeriodGuessKey()
-			current.maxGuessCount = 2 * (k.Limit + k.getMaxSurplusBodyCount())
+			k.planGuess(current)
 		}
 	}
 	return segments, horizon

@@ -145,7 +145,12 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	return w.finishPage(found, mailboxes)
+	w.writesHints = w.needsUpcomingHints(found)
+	listed, err := w.finishPage(found, mailboxes)
+	if w.writesHints {
+		w.appendUpcomingHints(&listed, found.keys)
+	}
+	return listed, err
 }
 
 // finishPage is buildPage after the checks of the cursor's digest.

@@ -2,6 +2,8 @@ package imap
 
 import (
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
 )
 
 // The zones of mail lie between these offsets.
@@ -13,6 +15,9 @@ type period struct {
 	// With guessesBodies, the messages up to guessHorizon are downloaded in the round trip of the search.
 	guessesBodies bool
 	guessHorizon  int64
+	// uidsByFolder, unless nil, restricts that guess in each of its folders. With isHinted it is the whole guess.
+	uidsByFolder map[folderHash]wire.Set
+	isHinted     bool
 	// looksAhead lets each mailbox search beyond horizon, for the bound of its next match.
 	looksAhead bool
 }
@@ -28,9 +33,16 @@ func (w *timeWalk) estimatePeriod() *period {
 	if includesWeekend(w.start, planned.guessHorizon) {
 		planned.guessHorizon += w.direction * 2 * secondsPerDay
 	}
-	// A search selects whole local days, which adds about two to the guess.
-	planned.guessesBodies = w.spacing.getDistance(w.getMaxSurplusBodyCount()) >= 2*secondsPerDay
+	planned.uidsByFolder = decodeUpcomingHint(w.hint)
+	planned.isHinted = planned.uidsByFolder != nil
+	planned.guessesBodies = planned.isHinted || !w.isDense(w.spacing)
 	return planned
+}
+
+// isDense reports whether a guess by date would hold too many messages. A search selects whole local days, which adds
+// about two.
+func (r *request) isDense(matchSpacing spacing) bool {
+	return matchSpacing.getDistance(r.getMaxSurplusBodyCount()) < 2*secondsPerDay
 }
 
 // getMaxSurplusBodyCount is lower for a search that reads the body, which also downloads the start of each attachment.
@@ -49,13 +61,22 @@ func includesWeekend(first, last int64) bool {
 	return int64(daysSinceMonday)+lastDay-firstDay >= workdayCount
 }
 
-// buildPeriodGuessKey accepts most messages up to guessHorizon, and few others.
-func (k *keySearch) buildPeriodGuessKey() string {
-	times := timeRange{
-		min(k.start, k.planned.guessHorizon) - maxZoneSecondsWest,
-		max(k.start, k.planned.guessHorizon) + maxZoneSecondsEast,
+// planGuess lets the search of current download most of its messages up to guessHorizon, and few others.
+func (k *keySearch) planGuess(current *segment) {
+	uids, isRestricted := k.planned.uidsByFolder[hashFolder(k.getLocation(current.folder, 0))]
+	if isRestricted {
+		current.guessKey = "UID " + uids.String()
+	} else if k.planned.isHinted {
+		return
 	}
-	return k.operation.newCriteriaBuilder(false).buildLikelyTimeKey(times)
+	if !k.planned.isHinted {
+		times := timeRange{
+			min(k.start, k.planned.guessHorizon) - maxZoneSecondsWest,
+			max(k.start, k.planned.guessHorizon) + maxZoneSecondsEast,
+		}
+		current.guessKey = buildAnd(current.guessKey, k.operation.newCriteriaBuilder(false).buildLikelyTimeKey(times))
+	}
+	current.prefetch, current.maxGuessCount = k.prefetch, 2*(k.Limit+k.getMaxSurplusBodyCount())
 }
 
 // isInGuessedPeriod is false for a message whose key is known, and lies before the start or beyond the period.

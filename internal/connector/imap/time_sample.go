@@ -26,6 +26,7 @@ const (
 type sample struct {
 	unixTime, weight int64
 	isMatch          bool
+	location
 }
 
 // sampling is the sample of one mailbox. It is not usable if the server cannot take it in one round trip.
@@ -88,7 +89,7 @@ func (w *timeWalk) listSampleSteps(o *operation, s *sampling) (steps []step) {
 			}
 			unixTime := w.getUnixTime(items.parseHeader().Header, items.arrival)
 			if w.isLater(unixTime, w.start) && !w.isLater(unixTime, w.end) {
-				s.samples = append(s.samples, sample{unixTime: unixTime, weight: int64(s.stride), isMatch: !isExcluded})
+				s.samples = append(s.samples, sample{unixTime, int64(s.stride), !isExcluded, location{o.mailbox.key, current.folder.key, items.uid}})
 			}
 			return err
 		}))
@@ -144,14 +145,41 @@ func (w *timeWalk) samplePeriod(ctx context.Context, mailboxes []mailbox) (*peri
 	planned := &period{guessHorizon: w.findSampleHorizon(samples, w.Limit, maxMessageCount)}
 	// The keys beyond the reply give its cursors their spacing.
 	planned.horizon = w.roundHorizon(w.findSampleHorizon(samples, w.Limit+minSpacingCount, maxMessageCount))
-	var guessedCount int64
+	w.planSampleGuess(planned, samples)
+	return planned, nil
+}
+
+// planSampleGuess sets guessesBodies. If the days of the guess hold too many matches, it takes only the UIDs near their
+// samples, since UIDs mostly follow the dates.
+func (w *timeWalk) planSampleGuess(planned *period, samples []sample) {
+	maxCount, guessedCount := int64(w.Limit+w.getMaxSurplusBodyCount()), int64(0)
 	for _, current := range samples {
 		if current.isMatch && !w.isLater(current.unixTime, planned.guessHorizon+w.direction*2*secondsPerDay) {
 			guessedCount += current.weight
 		}
 	}
-	planned.guessesBodies = guessedCount <= int64(w.Limit+w.getMaxSurplusBodyCount())
-	return planned, nil
+	if guessedCount > maxCount {
+		planned.uidsByFolder, guessedCount = w.coverSamples(samples, planned.guessHorizon), 0
+		for _, uids := range planned.uidsByFolder {
+			guessedCount += int64(uids.CountUIDs())
+		}
+	}
+	planned.guessesBodies = guessedCount <= maxCount
+}
+
+// coverSamples returns the UIDs around the samples up to horizon, and around the first sample of each other folder.
+func (w *timeWalk) coverSamples(samples []sample, horizon int64) map[folderHash]wire.Set {
+	uidsByFolder, strideByFolder := map[folderHash][]uint32{}, map[folderHash]uint32{}
+	for _, current := range samples {
+		if hash := hashFolder(current.location); uidsByFolder[hash] == nil || !w.isLater(current.unixTime, horizon) {
+			uidsByFolder[hash], strideByFolder[hash] = append(uidsByFolder[hash], current.uid), uint32(current.weight)
+		}
+	}
+	covered := map[folderHash]wire.Set{}
+	for hash, uids := range uidsByFolder {
+		covered[hash] = coverUIDs(uids, 2*strideByFolder[hash])
+	}
+	return covered
 }
 
 // findSampleHorizon returns the time up to which samples, in the order of the walk, show matchCount matches with a

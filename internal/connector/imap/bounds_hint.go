@@ -29,9 +29,10 @@ func (c *connector) computeMaxHintBytes() int {
 	case c.options.MailboxesPrefix != "":
 		return maxHintBytes
 	case len(c.mailboxes.listed) <= maxUnboundedMailboxCount:
-		return 0
+		return maxUpcomingHintBytes
 	}
-	return min(maxHintBytes, hintHeaderBytes+bounds.EstimateBytes(len(c.mailboxes.listed)))
+	boundsBytes := hintHeaderBytes + bounds.EstimateBytes(len(c.mailboxes.listed))
+	return min(max(boundsBytes, maxUpcomingHintBytes), maxHintBytes)
 }
 
 // hashStreams returns the hash of what gives the bounds their meaning.

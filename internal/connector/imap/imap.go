@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/connpool"
@@ -60,8 +62,12 @@ type connector struct {
 	getAccessToken accessTokenGetter
 	mailboxes      mailboxDirectory
 	environment    source.Environment
+	// recognizer is nil without OCR.
+	recognizer *ocr.Recognizer
 	// needsUIDOnly is true once a connection has seen that the server limitsView.
 	needsUIDOnly atomic.Bool
+	// minRoundTrip is about the least time.Duration that a pipeline has taken.
+	minRoundTrip atomic.Int64
 	// listsWithLogin is true once a connection has seen that the server allowsListingWithLogin.
 	listsWithLogin atomic.Bool
 }
@@ -70,12 +76,16 @@ type connector struct {
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
 	spelling.BuildTables()
 	c := new(connector)
+	c.minRoundTrip.Store(math.MaxInt64)
 	var err error
 	c.options, err = decodeOptions(settings)
 	if err != nil {
 		return nil, err
 	}
 	c.environment = environment
+	if c.recognizer, err = ocr.Open(settings); err != nil {
+		return nil, err
+	}
 	c.endpoint, err = c.options.parseEndpoint(settings)
 	if err != nil {
 		return nil, err
@@ -169,6 +179,7 @@ func (c *connector) buildSchema() query.Schema {
 		{Name: query.UnsearchablePartsField, Type: query.Keyword},
 		{Name: source.TimeField, Type: query.Time, Pushdown: headerPushdown, Traits: query.TraitLenientFilter},
 		{Name: email.FieldMessageID, Type: query.Keyword, Pushdown: headerPushdown},
+		{Name: email.FieldThread, Type: query.Keyword, Pushdown: headerPushdown},
 		{Name: email.FieldOtherParties, Type: query.Keyword, Pushdown: headerPushdown, Traits: query.TraitParticipant | addressTraits},
 		{Name: email.FieldOtherParties + email.NameSuffix, Type: query.Text, Pushdown: headerPushdown, Traits: query.TraitParticipant | query.TraitLenientFilter},
 	}

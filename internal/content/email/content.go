@@ -57,7 +57,7 @@ type FileReader func(name, mediaType string, content []byte) (texts []Attachment
 
 // Extract returns the content of a message. With a nil readFile it reads no part of RoleAttachment.
 func (p *Part) Extract(readFile FileReader) (Content, error) {
-	return (&extractor{readFile: readFile}).extractContent(p)
+	return (&extractor{readFile: readFile, readsImages: p.ReadsImages}).extractContent(p)
 }
 
 func (e *extractor) extractContent(message *Part) (Content, error) {
@@ -71,7 +71,7 @@ func (e *extractor) extractContent(message *Part) (Content, error) {
 // ExtractWithHeader is Extract for a message that is itself a file: Text starts with the main header fields, and
 // includes what lies outside the parts.
 func (p *Part) ExtractWithHeader(readFile FileReader) (Content, error) {
-	e := extractor{readFile: readFile, isFile: true}
+	e := extractor{readFile: readFile, isFile: true, readsImages: p.ReadsImages}
 	return e.extractContent(&Part{MediaType: "message/rfc822", Children: []*Part{p}})
 }
 
@@ -85,11 +85,10 @@ func (p *Part) renderContent(content []byte) (text reading.Text, links []reading
 	if !isCharsetKnown {
 		reasons = append(reasons, reasonUnknownCharset)
 	}
-	if !p.hasKnownEncoding() && findEmbeddedReason(text.Value) == "" {
-		reasons = append(reasons, "unsupported format")
-	}
 	if reason := findEmbeddedReason(text.Value); reason != "" {
 		reasons = append(reasons, reason)
+	} else if !p.hasKnownEncoding() {
+		reasons = append(reasons, "unsupported format")
 	}
 	return text, links, reasons
 }
@@ -101,6 +100,8 @@ type extractor struct {
 	err       error
 	// isFile is true for ExtractWithHeader.
 	isFile bool
+	// readsImages is Part.ReadsImages of the message.
+	readsImages bool
 }
 
 // textCollector receives the text of the body, or of one attachment.
@@ -155,12 +156,15 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	if part.hasUnknownHeaderCharset() {
 		e.addUnsearchable(collector.path+"header", reasonUnknownCharset)
 	}
-	nonFieldLines, undisplayedValues := classifyHeaderLines(part.rawHeader)
+	var nonFieldLines, undisplayedValues []byte
+	if depth > 0 || !HasOnlyFields(part.rawHeader) {
+		nonFieldLines, undisplayedValues = classifyHeaderLines(part.rawHeader)
+	}
 	part, leading := part.recoverBody(nonFieldLines)
 	if leading != nil {
 		e.addUndisplayedPart(leading, collector, depth)
 	}
-	switch role := part.GetRole(); {
+	switch role := part.SelectRole(e.readsImages); {
 	case role == RoleUnread:
 		e.addUnsearchable(name, part.getUnreadReason())
 	case depth > maxNestingDepth:

@@ -17,6 +17,7 @@ const (
 	FieldMatchedAttachments = "matched_attachments"
 	FieldMessageID          = "message_id"
 	FieldSubject            = "subject"
+	FieldThread             = "thread"
 	FieldText               = "text"
 )
 
@@ -42,7 +43,11 @@ var AddressFields = []AddressField{
 
 // ListHeaderMembers returns the members of a row that come from the header of a message.
 func (p *Part) ListHeaderMembers() []rowfit.Member {
-	var members []rowfit.Member
+	return p.AppendHeaderMembers(nil)
+}
+
+// AppendHeaderMembers appends the result of ListHeaderMembers to members.
+func (p *Part) AppendHeaderMembers(members []rowfit.Member) []rowfit.Member {
 	for _, field := range AddressFields {
 		people := p.parsePeople(field.HeaderName)
 		members = append(members,
@@ -54,6 +59,9 @@ func (p *Part) ListHeaderMembers() []rowfit.Member {
 	}
 	if messageID := ParseMessageID(p.Header); messageID != "" {
 		members = append(members, rowfit.Member{Name: FieldMessageID, Values: []string{messageID}, IsScalar: true})
+	}
+	if threadID := ParseThreadID(p.Header); threadID != "" {
+		members = append(members, rowfit.Member{Name: FieldThread, Values: []string{threadID}, IsScalar: true})
 	}
 	subject := p.decodeText(strings.Join(p.Header.Values("Subject"), " "))
 	return append(members, rowfit.NewText(FieldSubject, subject))
@@ -84,7 +92,7 @@ func (c *Content) ListMembers(residual query.Filter) []rowfit.Member {
 	text := rowfit.NewContent(FieldText, reading.Text{Value: c.Text, Alternatives: c.Alternatives})
 	text.IsScalar = true
 	attachmentText := rowfit.NewContent(FieldAttachmentText, texts...)
-	if ReadsAttachments(residual) {
+	if len(texts) > 0 && ReadsAttachments(residual) {
 		attachmentText.MaxBytes = searchedAttachmentBytes
 	}
 	var matchedNames []string

@@ -71,9 +71,11 @@ func TestFormat3PreviousTokenInsideRowsThatEndBothOrdersSkipsNoRow(t *testing.T)
 	const storedToken = "A3ql6qwI3p3zr83lWS7zZt4LAI7uoAzOcz1lk2zwueL_2EIaXRoozV5rBAfKr_i4yhHEaL4CkK2bqjy-Ca14uroQ3RYsiRj8QNt0R8FPR0Doso-BGmYEipatFew96A"
 	runWithFixedNulls(t, false, func(t *testing.T, node *Engine, request api.SearchRequest) {
 		if strings.HasSuffix(t.Name(), "pushdown_inexact,_cursor_type_0,_oldest") {
-			page := requirePage(t, node, api.SearchRequest{PageToken: storedToken})
-			require.Equal(t, []string{"a/3", "a/4", "a/5", "a/6", "a/7"}, listRowNames(page.Rows))
-			require.Equal(t, requireWalk(t, node, request)[:20], listRowsBefore(t, node, page))
+			// The position moves back to the last row with a time, so the next page has the rows that this one should have had.
+			page := requireRecoveredPage(t, node, api.SearchRequest{PageToken: storedToken})
+			require.Equal(t, api.NoPreviousNullKeys, page.NoPreviousReason)
+			names := slices.Concat(listRowNames(page.Rows), listRowNames(requireRows(t, node, api.SearchRequest{PageToken: page.NextPageToken})))
+			require.Equal(t, requireWalk(t, node, request)[13:], names)
 		}
 	})
 }

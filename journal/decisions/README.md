@@ -47,6 +47,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [promise-check](promise-check.md) | Checking the promises on live sources |
 | [pushdown-and-compensation](pushdown-and-compensation.md) | Pushdown and compensation |
 | [query-language](query-language.md) | Queries that found nothing |
+| [range-iterator](range-iterator.md) | Keyed streams: the range iterator and the keyset iterator |
 | [range-planner](range-planner.md) | A bound on the requests of a scan |
 | [real-machines](real-machines.md) | What real machines showed |
 | [real-mail](real-mail.md) | Walking real mail |

@@ -11,14 +11,19 @@ type runStart struct {
 	rowCount int64
 }
 
-// recordRunStart sets r.runStart if the buffer holds a row before the ties of the position, which follows end of its rows.
+// recordRunStart sets r.runStart if the buffer holds a row before the ties of the position, which follows end of its
+// rows.
 func (r *cursorReader) recordRunStart(end int) {
 	contract := r.contract
 	if !contract.HasKey || contract.IsAddressable() || contract.seeks() || r.proof.hasStableOrder() {
 		return
 	}
 	if start := findRunStart(r.buffer.rows[:end], r.lowerBound); start > 0 {
-		r.runStart = runStart{key: r.lowerBound, hint: r.buffer.getHint(r.hint, start, 1), rowCount: r.rowCount - int64(end-start)}
+		r.runStart = runStart{
+			key:      r.lowerBound,
+			hint:     r.buffer.getHint(r.hint, start, 1),
+			rowCount: r.rowCount - int64(end-start),
+		}
 	}
 }
 

@@ -135,7 +135,8 @@ func (p *keyedProof) findRun(rows *window) tieRun {
 	run.start, run.end = findTies(rows.rows, p.key)
 	run.isEnded = run.end < len(rows.rows) || rows.isLast
 	run.hasStart = run.start > 0 || rows.start == startOfSelection
-	// A search keeps a row before its next reply. If its window starts beyond the ties, deletions have moved its cursor.
+	// A search keeps a row before its next reply. If its window starts beyond the ties, deletions have moved its
+	// cursor.
 	run.isWhole = run.hasStart || p.search.isWhole && run.end > 0
 	if !run.hasStart {
 		run.passed = p.search
@@ -233,7 +234,8 @@ func (r *tieRun) locateInsideRun(wasOrdered bool) location {
 // contradictsDigest reports whether the window holds as many ties before cut as were consumed, and they are other rows.
 func (r *tieRun) contradictsDigest(cut int64) bool {
 	first := cut - r.tieCount
-	return first >= int64(r.start) && r.tieDigest != unknownDigest && addRowsToDigest(0, r.window.rows[first:cut]) != r.tieDigest
+	return first >= int64(r.start) && r.tieDigest != unknownDigest &&
+		addRowsToDigest(0, r.window.rows[first:cut]) != r.tieDigest
 }
 
 // findOrderedCut returns the index that follows the anchor of ordered ties, or else the last tie with a smaller id.
@@ -304,8 +306,8 @@ func (r *tieRun) needsEarlierTies(cut int, hasAnchor, hasUnreadTie bool) bool {
 	return hasUnreadTie || isShifted && r.rules.IsAddressable() || !r.isRunChecked && (isShifted || !hasAnchor)
 }
 
-// boundRepeats returns the repeats that cover the ordered ties before cut. The window may lack rows between two replies,
-// so they end with the anchor, or else with the first tie that sorts after it.
+// boundRepeats returns the repeats that cover the ordered ties before cut. The window may lack rows between two
+// replies, so they end with the anchor, or else with the first tie that sorts after it.
 func (r *tieRun) boundRepeats(cut int) tieRepeats {
 	if !r.isAnchorBefore(int64(cut)) {
 		cut++

@@ -93,8 +93,9 @@ const (
 	// maxPreferredIDBytes bounds the id of a position that prefersID.
 	maxPreferredIDBytes = 20
 
-	// The first byte of a Position holds, above its Kind, the tail, the broken orders and hasExtension. The count of the
-	// ties follows as a varint. Without hasExtension the rest is the anchor and, if it has 6 or 7 bytes, the digest.
+	// The first byte of a Position holds, above its Kind, the tail, the broken orders and hasExtension. The count of
+	// the ties follows as a varint. Without hasExtension the rest is the anchor and, if it has 6 or 7 bytes, the
+	// digest.
 	tailShift, brokenOrdersShift = 3, 5
 	hasExtension                 = 0x80
 
@@ -137,8 +138,8 @@ func (p *keyedPosition) moveTo(key Key) keyedPosition {
 }
 
 // addRank records the tie with hash, which follows tieCount others, and reports whether it repeats the tie with the
-// greatest rank of its epoch. An epoch ends when the count reaches a power of two. A cycle repeats its greatest rank, so
-// it is found in the first epoch that holds it twice. See journal/decisions/loop-guards.md.
+// greatest rank of its epoch. An epoch ends when the count reaches a power of two. A cycle repeats its greatest rank,
+// so it is found in the first epoch that holds it twice. See journal/decisions/loop-guards.md.
 func (p *keyedPosition) addRank(tieCount int64, hash uint64) (isRepeat bool) {
 	if tieCount >= firstTieEpochLength && tieCount&(tieCount-1) == 0 {
 		p.maxRank = 0
@@ -312,10 +313,12 @@ func shortenKeyedPosition(stored *Continuation, detail Detail) string {
 type KeyedState struct {
 	// Key is FirstKey or LastKey for a position among the rows without a key that lead or end the stream.
 	Key Key
-	// TieCount rows with Key were consumed. TieDigest is the sum of the low 24 bits of their hashes, or zero if unknown.
+	// TieCount rows with Key were consumed. TieDigest is the sum of the low 24 bits of their hashes, or zero if
+	// unknown.
 	TieCount  int64
 	TieDigest uint32
-	// AnchorHash holds the low AnchorWidth bits, at least 8, of the hash of the last of them. LastID is its id, or empty.
+	// AnchorHash holds the low AnchorWidth bits, at least 8, of the hash of the last of them. LastID is its id, or
+	// empty.
 	AnchorHash  uint64
 	AnchorWidth int
 	LastID      string
@@ -339,8 +342,13 @@ func (s *KeyedState) NewContinuation() Continuation {
 
 func (s *KeyedState) getPosition() keyedPosition {
 	converted := keyedPosition{
-		key: s.Key, tieCount: s.TieCount, tieDigest: s.TieDigest, lastID: s.LastID, prefersID: len(s.LastID) <= maxPreferredIDBytes,
-		anchor: uint32(s.AnchorHash), anchorBytes: min(max(s.AnchorWidth/8, 1), maxAnchorBytes),
+		key:         s.Key,
+		tieCount:    s.TieCount,
+		tieDigest:   s.TieDigest,
+		lastID:      s.LastID,
+		prefersID:   len(s.LastID) <= maxPreferredIDBytes,
+		anchor:      uint32(s.AnchorHash),
+		anchorBytes: min(max(s.AnchorWidth/8, 1), maxAnchorBytes),
 		repeats: tieRepeats{
 			marksTies: s.MarksTies, endsAtAnchor: s.MarksEndAtAnchor, anchorDigest: s.EarlierAnchorDigest,
 			restartCount: min(s.RestartCount, maxRestartCount),

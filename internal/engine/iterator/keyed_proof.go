@@ -12,8 +12,8 @@ const (
 	// minOrderedTies is the number of consumed ties from which their declared order of ids is trusted even against the
 	// count. Not every API keeps the order that it declares, and 8 rows do so by chance 1 time in 40,000.
 	minOrderedTies = 8
-	// minDigestTies is the number of movable ties up to the anchor whose digest stands for all consumed ties. A move that
-	// leaves them unchanged can cross the anchor only if all of them are copies of the moved row.
+	// minDigestTies is the number of movable ties up to the anchor whose digest stands for all consumed ties. A move
+	// that leaves them unchanged can cross the anchor only if all of them are copies of the moved row.
 	minDigestTies = 16
 	// maxReopenedOrderedTies is the longest run of ordered ties that a seekable stream reads again on each request. A
 	// longer one is followed by cursor, which takes a second request and space in the token.
@@ -28,8 +28,8 @@ type keyedRules struct {
 	maxLimit int64
 	// seeks is true if the stream is read by ranges.
 	seeks bool
-	// declaresTieOrder is true if the source says that ids order its ties, and hasFixedTies if the connector itself keeps
-	// them in one order, whether or not their ids show it.
+	// declaresTieOrder is true if the source says that ids order its ties, and hasFixedTies if the connector itself
+	// keeps them in one order, whether or not their ids show it.
 	declaresTieOrder, hasFixedTies bool
 	// hasMovableTies is source.Capabilities.HasMovableTies for a stream that seeks.
 	hasMovableTies bool
@@ -110,7 +110,11 @@ func (p *keyedProof) resetSearch() { p.search = tieSearch{} }
 
 func (p *keyedProof) passRows(passed *window) {
 	run := p.findRun(passed)
-	p.search = tieSearch{isWhole: run.isWhole, tieCount: run.countTiesBefore(run.end), tieDigest: run.digestTiesBefore(run.end)}
+	p.search = tieSearch{
+		isWhole:   run.isWhole,
+		tieCount:  run.countTiesBefore(run.end),
+		tieDigest: run.digestTiesBefore(run.end),
+	}
 }
 
 // getKeptOrders returns the declared orders of ids that the ties of the stream have kept so far.

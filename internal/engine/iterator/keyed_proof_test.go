@@ -69,7 +69,10 @@ func (s *tiedSource) applyRandomChange() {
 		s.rows = slices.Delete(s.rows, index, end)
 	default:
 		shuffled := s.rows[index:min(index+2+s.random.IntN(20), len(s.rows))]
-		s.random.Shuffle(len(shuffled), func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] })
+		s.random.Shuffle(
+			len(shuffled),
+			func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] },
+		)
 		s.sortRows()
 	}
 }
@@ -85,7 +88,10 @@ func (s *tiedSource) readRandomWindow() *window {
 		start = 0
 	}
 	end := min(start+s.random.IntN(80), len(s.rows))
-	rows := &window{isLast: end == len(s.rows) && s.random.IntN(2) == 0, expectedCut: int64(s.random.IntN(end - start + 2))}
+	rows := &window{
+		isLast:      end == len(s.rows) && s.random.IntN(2) == 0,
+		expectedCut: int64(s.random.IntN(end - start + 2)),
+	}
 	if start == 0 && s.random.IntN(2) == 0 {
 		rows.start = startOfSelection
 	}
@@ -96,7 +102,12 @@ func (s *tiedSource) readRandomWindow() *window {
 }
 
 func newSeekableContract() *Contract {
-	method := Method{Class: ClassSeekable, HasKey: true, Order: source.OrderOldest, Ordering: source.Ordering{Field: source.TimeField}}
+	method := Method{
+		Class:    ClassSeekable,
+		HasKey:   true,
+		Order:    source.OrderOldest,
+		Ordering: source.Ordering{Field: source.TimeField},
+	}
 	return &Contract{
 		Method: method, KeyType: query.Time, RangePushdown: query.PushdownExact, PushesRangeEnd: true,
 		Capabilities: source.Capabilities{MaxPageSize: 100, NullKeys: source.NullKeysNone},

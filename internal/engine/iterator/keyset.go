@@ -7,8 +7,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// KeysetIterator reads a source that gives each row a cursor which stays exact when other rows come and go, so no row is
-// read twice. If a token has had no space for that cursor, the consumed rows are counted from the first one.
+// KeysetIterator reads a source that gives each row a cursor which stays exact when other rows come and go, so no row
+// is read twice. If a token has had no space for that cursor, the consumed rows are counted from the first one.
 type KeysetIterator struct {
 	contract *Contract
 	position keysetPosition
@@ -55,7 +55,10 @@ func (k *KeysetIterator) PlanReads(demand Demand) []*Read {
 		if capabilities.FixedPageSize || k.contract.HasTightQuota && k.contract.IsFiltered {
 			limit = max(limit, int64(capabilities.MaxPageSize))
 		}
-		k.pending = append(k.pending, &Read{Cursor: k.cursor, Limit: int(limit), FirstNewIndex: int(min(k.missingCount, limit))})
+		k.pending = append(
+			k.pending,
+			&Read{Cursor: k.cursor, Limit: int(limit), FirstNewIndex: int(min(k.missingCount, limit))},
+		)
 	}
 	return k.pending
 }
@@ -93,8 +96,9 @@ func (k *KeysetIterator) locate(reply *Reply) (cut int, isFound bool) {
 	cut, k.missingCount = int(k.missingCount), 0
 	hasDigest := k.startsAtFirstRow && position.digest != unknownDigest
 	getDigest := func(count int) uint32 { return addRowsToDigest(k.passedDigest, rows[:count]) }
+	hasAnchor := cut <= len(rows) && uint16(rows[cut-1].Hash) == position.anchor
 	switch {
-	case cut <= len(rows) && uint16(rows[cut-1].Hash) == position.anchor && (!hasDigest || getDigest(cut) == position.digest):
+	case hasAnchor && (!hasDigest || getDigest(cut) == position.digest):
 	case hasDigest && cut > 1 && cut-1 <= len(rows) && uint16(getDigest(cut-1))+position.anchor == uint16(position.digest):
 		cut-- // Only the anchor was deleted.
 		position.rowCount, position.anchor, position.digest = position.rowCount-1, uint16(rows[cut-1].Hash), getDigest(cut)
@@ -164,7 +168,13 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 		first := batch.Matches[0].Index
 		batch.Reversed, k.needsReversal = reverseInsideRun(k.contract, rows[first:], batch.IsLast), false
 	}
-	batch.Resumer = &keysetResumer{contract: k.contract, start: k.position, rows: rows, endCursor: next.Value, startCursor: k.cursor.Value}
+	batch.Resumer = &keysetResumer{
+		contract:    k.contract,
+		start:       k.position,
+		rows:        rows,
+		endCursor:   next.Value,
+		startCursor: k.cursor.Value,
+	}
 	k.position, k.cursor = k.position.advance(rows), next
 	return batch, nil
 }

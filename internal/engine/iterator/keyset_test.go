@@ -36,7 +36,10 @@ func (s *keysetSource) serveRead(read *Read) *Reply {
 		return &Reply{NextCursor: source.NewCursor(strconv.Itoa(ids[0] - 1))}
 	}
 	for index, id := range ids[:rowCount] {
-		reply.Rows = append(reply.Rows, ScannedRow{ID: strconv.Itoa(id), Hash: uint64(id), Key: getKey(id), Cursor: strconv.Itoa(id)})
+		reply.Rows = append(
+			reply.Rows,
+			ScannedRow{ID: strconv.Itoa(id), Hash: uint64(id), Key: getKey(id), Cursor: strconv.Itoa(id)},
+		)
 		if id%s.matchInterval == 0 {
 			reply.Matches = append(reply.Matches, Match{Index: index, ID: strconv.Itoa(id), Key: getKey(id)})
 		}

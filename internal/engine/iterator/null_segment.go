@@ -55,7 +55,8 @@ func (c *Contract) getNullSegment() nullSegment {
 // declaresTrailingNulls reports whether the rows without a time end the stream if it is read by ranges.
 func (c *Contract) declaresTrailingNulls() bool {
 	nullKeys := c.Capabilities.NullKeys
-	return (nullKeys != source.NullKeysUndeclared || c.seeks()) && (nullKeys == source.NullKeysLast) != c.Ordering.IsDescending
+	return (nullKeys != source.NullKeysUndeclared || c.seeks()) &&
+		(nullKeys == source.NullKeysLast) != c.Ordering.IsDescending
 }
 
 // isSegmentImplied reports whether the segment is the default of a protocol, and not a setting of the source.
@@ -130,7 +131,8 @@ func (p *keyedProof) assignNullKeys(rows []ScannedRow, from selection) error {
 			return p.rules.newContradiction("a row has no readable " + p.rules.Ordering.Field)
 		case from.startKey.HasValue() && p.rules.RangePushdown == query.PushdownExact:
 			return p.rules.newContradiction("an exact range has a row without a readable " + p.rules.Ordering.Field)
-		case segment == segmentTrailing, segment == segmentUnknown && (previous != FirstKey || index == 0 && p.startsTail(rows)):
+		case segment == segmentTrailing,
+			segment == segmentUnknown && (previous != FirstKey || index == 0 && p.startsTail(rows)):
 			row.Key = LastKey
 		case segment == segmentFormerLead:
 			row.Key = previous
@@ -147,7 +149,7 @@ func (p *keyedProof) startsTail(rows []ScannedRow) bool {
 
 // checkSegments reports whether the replies of rows join in the order of the segments.
 func (p *keyedProof) checkSegments(rows *window) (isJoined bool, _ error) {
-	if len(rows.rows) == 0 || slices.IsSortedFunc(rows.rows, func(left, right ScannedRow) int { return left.Key.Compare(right.Key) }) {
+	if slices.IsSortedFunc(rows.rows, func(left, right ScannedRow) int { return left.Key.Compare(right.Key) }) {
 		return true, nil
 	}
 	if p.misplacedCount++; p.misplacedCount == maxMisplacedSearches {

@@ -46,8 +46,8 @@ type keyRange struct {
 	// err, if set, follows batches. If isAbandoned, an open range from the last row of the stream follows them instead.
 	err                     error
 	isAbandoned, isFinished bool
-	// isJoined is false for a parallel range until a batch of it has had a row. Until then the stream stands at its last
-	// row, and not at the start of this range, so that a row that arrives between the two is still ahead of it.
+	// isJoined is false for a parallel range until a batch of it has had a row. Until then the stream stands at its
+	// last row, and not at the start of this range, so that a row that arrives between the two is still ahead of it.
 	isJoined bool
 
 	needed need
@@ -127,9 +127,11 @@ func (p *keyedProof) liesIn(from selection) bool {
 	return from.startKey.HasValue() && from.startKey.Compare(p.key) <= 0 && isBeforeEnd
 }
 
-// hasPassedRanges reports whether the position follows the rows with a key, and no selection is known to hold any other.
+// hasPassedRanges reports whether the position follows the rows with a key, and no selection is known to hold any
+// other.
 func (p *keyedProof) hasPassedRanges() bool {
-	return p.key == LastKey && p.tieCount == 0 && (!p.mayHaveTail() || p.rules.seeks && !p.canSeek() && p.tail == tailUnknown)
+	return p.key == LastKey && p.tieCount == 0 &&
+		(!p.mayHaveTail() || p.rules.seeks && !p.canSeek() && p.tail == tailUnknown)
 }
 
 func (r *RangeIterator) countRows() int64 { return r.startRowCount + r.progress.RowCount }
@@ -167,8 +169,10 @@ func (r *RangeIterator) reopenStream() {
 
 func (r *RangeIterator) PlanReads(demand Demand) []*Read {
 	if r.successor != nil {
-		demand.MinRowCount, demand.MaxRowCount = demand.MinRowCount-r.progress.RowCount, demand.MaxRowCount-r.progress.RowCount
-		demand.MinMatchCount, demand.ExpectedRowCount = demand.MinMatchCount-r.progress.MatchCount, demand.ExpectedRowCount-r.progress.RowCount
+		demand.MinRowCount -= r.progress.RowCount
+		demand.MaxRowCount -= r.progress.RowCount
+		demand.ExpectedRowCount -= r.progress.RowCount
+		demand.MinMatchCount -= r.progress.MatchCount
 		return r.successor.PlanReads(demand)
 	}
 	if len(r.due) == 0 && r.prober.read == nil {
@@ -238,8 +242,8 @@ func (r *RangeIterator) acceptRangeReply(due *keyRange, reply *Reply) {
 	if batch.Spacing > 1 { // Rows that all tie give the least value.
 		due.spacing = batch.Spacing
 	}
-	queued := rangeBatch{Batch: batch, end: due.getProof().keyedPosition, isRanged: due.lastRead != nil && due.lastRead.StartKey.HasValue()}
-	due.batches = append(due.batches, queued)
+	isRanged := due.lastRead != nil && due.lastRead.StartKey.HasValue()
+	due.batches = append(due.batches, rangeBatch{Batch: batch, end: due.getProof().keyedPosition, isRanged: isRanged})
 }
 
 // awaitsFirstRow reports whether batch is one of a few empty ones that start a parallel range.
@@ -277,10 +281,11 @@ func (r *RangeIterator) screenReply(due *keyRange, reply *Reply) bool {
 	return true
 }
 
-// isRangeLoose reports whether the rows of reply before the start of read exceed the slack, or cost a request of their own.
+// isRangeLoose reports whether the rows of reply before the start of read exceed the slack, or cost a request of their
+// own.
 func (r *RangeIterator) isRangeLoose(read *Read, reply *Reply) bool {
 	count, keyCount := 0, 0
-	for ; count < len(reply.Rows) && read.StartKey.HasValue() && reply.Rows[count].Key.Compare(read.StartKey) < 0; count++ {
+	for ; count < len(reply.Rows) && reply.Rows[count].Key.Compare(read.StartKey) < 0; count++ {
 		if reply.Rows[count].Key.HasValue() {
 			keyCount = count + 1
 		}
@@ -310,7 +315,8 @@ func (r *RangeIterator) endRangesAt(last *keyRange) {
 }
 
 // checkTiesAreStable refuses to deliver the ties of the position yet again if a second read has them in another order.
-// Such a walk would never end. before is the position from which the reader of due has just moved, up to batch, which may be nil.
+// Such a walk would never end. before is the position from which the reader of due has just moved, up to batch, which
+// may be nil.
 func (r *RangeIterator) checkTiesAreStable(due *keyRange, before *keyedPosition, batch *Batch) {
 	current := due.getProof()
 	if batch != nil {

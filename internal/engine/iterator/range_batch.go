@@ -56,7 +56,8 @@ func (r *RangeIterator) newRangeEnd(isRanged bool) rangeBatch {
 	return rangeBatch{Batch: &Batch{IsLast: true, Resumer: Checkpoints(nil)}, end: r.position, isRanged: isRanged}
 }
 
-// joinBatch makes next, which the reader of head has read on its own, continue the stream, and moves the position past it.
+// joinBatch makes next, which the reader of head has read on its own, continue the stream, and moves the position past
+// it.
 func (r *RangeIterator) joinBatch(head *keyRange, next *rangeBatch) {
 	r.splitter.addBatch(r, head, next.Batch)
 	state := r.position.streamState
@@ -128,7 +129,7 @@ func (r *RangeIterator) passEndOfRanges(head *keyRange, next *rangeBatch) {
 		r.position.tail = tailIsNext
 	}
 	next.IsLast, r.progress.LowerBound = false, next.LowerBound
-	next.Resumer = endResumer{Resumer: next.Resumer, end: Checkpoint{RowCount: next.RowCount, Continuation: r.getContinuation()}}
+	r.replaceEndCheckpoint(next.Batch)
 	r.reopenStream()
 }
 
@@ -136,8 +137,14 @@ func (r *RangeIterator) passEndOfRanges(head *keyRange, next *rangeBatch) {
 func (r *RangeIterator) forgetAbsentTail(last *Batch) {
 	if r.rules.segment == segmentTrailing && r.position.tail == tailAbsent && r.position.key.HasValue() {
 		r.position.tail = tailUnknown
-		last.Resumer = endResumer{Resumer: last.Resumer, end: Checkpoint{RowCount: last.RowCount, Continuation: r.getContinuation()}}
+		r.replaceEndCheckpoint(last)
 	}
+}
+
+// replaceEndCheckpoint makes the position, without a cursor, the continuation at the end of batch.
+func (r *RangeIterator) replaceEndCheckpoint(batch *Batch) {
+	end := Checkpoint{RowCount: batch.RowCount, Continuation: r.getContinuation()}
+	batch.Resumer = endResumer{Resumer: batch.Resumer, end: end}
 }
 
 // leaveFormerLead hands the stream over to the iterator of its present declaration once batch has had a row with a key.

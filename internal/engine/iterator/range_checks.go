@@ -11,12 +11,14 @@ import (
 
 // segmentChecks is the state of the checks of a RangeIterator.
 type segmentChecks struct {
-	// canStoreTail is false if the walk may keep no position of this stream, and would repeat an early probe on each page.
+	// canStoreTail is false if the walk may keep no position of this stream, and would repeat an early probe on each
+	// page.
 	canStoreTail bool
 	// resultCap is set once that check has started.
 	resultCap *resultCapCheck
 	// isTailStartChecked is true once no row with a key was found after the first rows of the trailing segment.
-	// Otherwise suspectDigest, if not zero, is that of a reply after which there was one, and suspectCount counts those.
+	// Otherwise suspectDigest, if not zero, is that of a reply after which there was one, and suspectCount counts
+	// those.
 	isTailStartChecked bool
 	suspectDigest      uint32
 	suspectCount       int
@@ -91,9 +93,11 @@ func (r *RangeIterator) needsTailStartCheck(due *keyRange, reply *Reply) bool {
 	}
 	position := due.getProof()
 	startsTail := r.rules.segment == segmentTrailing ||
-		r.rules.segment == segmentUnknown && position.mayHaveTail() && (position.key != FirstKey || slices.ContainsFunc(reply.Rows, hasKey))
+		r.rules.segment == segmentUnknown && position.mayHaveTail() &&
+			(position.key != FirstKey || slices.ContainsFunc(reply.Rows, hasKey))
 	// A connector that supplies the keys has checked that they advance.
-	return startsTail && position.key != LastKey && !r.checks.isTailStartChecked && !r.rules.Capabilities.SuppliesSortKeys()
+	return startsTail && position.key != LastKey && !r.checks.isTailStartChecked &&
+		!r.rules.Capabilities.SuppliesSortKeys()
 }
 
 // checkTailStart looks for a row with a key after reply, whose read is then repeated. Arrivals also explain such a row,

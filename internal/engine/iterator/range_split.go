@@ -7,17 +7,17 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A cursor allows one request at a time, but ranges of keys need none. A demand that one reply cannot hold is split into
-// ranges by the spacing of the keys, and each round reads one batch of every range that the demand reaches.
+// A cursor allows one request at a time, but ranges of keys need none. A demand that one reply cannot hold is split
+// into ranges by the spacing of the keys, and each round reads one batch of every range that the demand reaches.
 //
-// Splitting must earn its requests. A reply costs one request and earns requestsPerFullReply times the share of its limit
-// that it fills. What is not earned is a debt, which the token carries, and which makes further ranges fewer and wider
-// until full replies have repaid it. So the rows that a stream reads cost about requestsPerFullReply times the requests
-// of a reader that follows the cursors. Package merge bounds how far they exceed the rows needed.
+// Splitting must earn its requests. A reply costs one request and earns requestsPerFullReply times the share of its
+// limit that it fills. What is not earned is a debt, which the token carries, and which makes further ranges fewer and
+// wider until full replies have repaid it. So the rows that a stream reads cost about requestsPerFullReply times the
+// requests of a reader that follows the cursors. Package merge bounds how far they exceed the rows needed.
 // journal/decisions/range-planner.md has the measurements.
 //
-// The estimates reach the token, so they use only the correctly rounded operations of IEEE 754, and every product that is
-// added to something is converted with float64, which forbids a fused multiply-add.
+// The estimates reach the token, so they use only the correctly rounded operations of IEEE 754, and every product that
+// is added to something is converted with float64, which forbids a fused multiply-add.
 const (
 	requestsPerFullReply = 1.6
 	// maxCredit is the number of requests that a stream can earn in advance. It absorbs the variance within a round.
@@ -28,8 +28,8 @@ const (
 	// The first urgentReads of a round divide an overflow whatever the debt, since the round would wait for it with
 	// little to do.
 	urgentReads = 24
-	// A walk may start openingRanges ranges at once, and rangesPerReadReply more for each full reply that it has read. No
-	// source announces its end, so all of them may be empty.
+	// A walk may start openingRanges ranges at once, and rangesPerReadReply more for each full reply that it has read.
+	// No source announces its end, so all of them may be empty.
 	openingRanges, rangesPerReadReply = 4, 2
 	// overflowMargin is the number of standard deviations by which a reply exceeds the expected rows of its range.
 	overflowMargin = 4.0
@@ -102,15 +102,16 @@ func (s *splitter) addBatch(stream *RangeIterator, head *keyRange, batch *Batch)
 	}
 }
 
-// getRangeRows returns the expected rows of a range that a reply of capacity rows will nearly always hold, and that still
-// earns its request.
+// getRangeRows returns the expected rows of a range that a reply of capacity rows will nearly always hold, and that
+// still earns its request.
 func (r *RangeIterator) getRangeRows(capacity float64) float64 {
 	margin := float64(overflowMargin * math.Sqrt(1+capacity/(2*max(float64(r.countRows()), capacity))))
 	root := (math.Sqrt(float64(margin*margin)+float64(4*capacity)) - margin) / 2
 	return max(root*root, capacity/requestsPerFullReply)
 }
 
-// getMaxOpeningReads returns the number of reads of capacity rows that may start at once where no row is known to exist.
+// getMaxOpeningReads returns the number of reads of capacity rows that may start at once where no row is known to
+// exist.
 func (r *RangeIterator) getMaxOpeningReads(capacity int64) int {
 	rowCount := r.countRows()
 	if r.position.key == LastKey { // Most streams have no rows without a key.
@@ -124,7 +125,8 @@ func countOpeningReads(rowCount, capacity int64) int {
 	return openingRanges + int(min(rangesPerReadReply*rowCount/capacity, maxParallelReads))
 }
 
-// planRound starts to read the next batch of every range that demand reaches. No range is due, and the first has no batch.
+// planRound starts to read the next batch of every range that demand reaches. No range is due, and the first has no
+// batch.
 func (r *RangeIterator) planRound(demand *Demand) {
 	// The start may lie beyond the horizon, which the driver learns only from a batch.
 	head, missingRows := r.ranges[0], max(r.progress.CountMissingRows(demand), 1)
@@ -168,7 +170,8 @@ func (r *RangeIterator) planSingleRange(head *keyRange, demand *Demand, missingR
 
 // canSplit reports whether the rest of a range can be divided.
 func (r *RangeIterator) canSplit(whole *keyRange) bool {
-	// Offsets divide a stream exactly, and a connector with a MaxLimit reads many source pages in one round trip itself.
+	// Offsets divide a stream exactly, and a connector with a MaxLimit reads many source pages in one round trip
+	// itself.
 	rules := r.rules
 	if rules.CursorType == source.CursorOffset || rules.Capabilities.MaxLimit > 0 || rules.GetMaxParallelReads() == 1 {
 		return false
@@ -176,8 +179,9 @@ func (r *RangeIterator) canSplit(whole *keyRange) bool {
 	position, reader := whole.getProof(), whole.reader
 	knowsSpacing := r.splitter.spacing > 1 // Rows that all tie give the least value.
 	isBeforeFirstRow := position.tieCount == 0 && reader.hint.next.Valid
-	return knowsSpacing && !r.splitter.isDisabled && position.key.HasValue() && position.canSeek() && !position.isRangeLoose &&
-		!reader.isStalled() && !isBeforeFirstRow && len(reader.readAhead) == 0
+	return knowsSpacing && !r.splitter.isDisabled && position.key.HasValue() && position.canSeek() &&
+		!position.isRangeLoose && !reader.isStalled() && !isBeforeFirstRow &&
+		len(reader.readAhead) == 0
 }
 
 // round plans the batches that are read side by side.
@@ -200,7 +204,8 @@ func (p *round) addRange(whole *keyRange) {
 		return
 	}
 	start, bound, spacing := whole.getProof().key, whole.bound, max(stream.splitter.spacing, 1)
-	if bound == FirstKey && len(stream.due) > 0 { // The ranges that have overflowed hold the rows that the empty ones lack.
+	if bound == FirstKey &&
+		len(stream.due) > 0 { // The ranges that have overflowed hold the rows that the empty ones lack.
 		p.missingRows = min(p.missingRows, p.demandedRows-float64(start.Major-stream.position.key.Major)/spacing)
 		if p.missingRows <= 0 {
 			return
@@ -245,7 +250,11 @@ func (p *round) divideRange(whole *keyRange) (partCount int, width uint64) {
 	if !stream.canSplit(whole) {
 		return 1, 0
 	}
-	capacity, spacing, rowCount, dueCount := float64(whole.getCapacity()), stream.splitter.spacing, p.missingRows, len(stream.due)
+	capacity, spacing, rowCount, dueCount := float64(
+		whole.getCapacity(),
+	), stream.splitter.spacing, p.missingRows, len(
+		stream.due,
+	)
 	maxParts := min(stream.rules.GetMaxParallelReads()-dueCount, stream.getMaxOpeningReads(int64(capacity)))
 	if whole.reader.maxNewRows > 0 {
 		maxParts = min(maxParts, maxLargeReads-dueCount)

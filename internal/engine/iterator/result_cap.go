@@ -92,7 +92,11 @@ func (c *resultCapCheck) refuseUnlessDeleted(later probeResult) error {
 	if !later.isFound {
 		return nil
 	}
-	return source.Errorf(api.SourceInvalidResponse, "its cursors end before its last row, as under a result cap; %s", c.advice)
+	return source.Errorf(
+		api.SourceInvalidResponse,
+		"its cursors end before its last row, as under a result cap; %s",
+		c.advice,
+	)
 }
 
 // needsResultCapCheck reports whether the stream lacks its ranges only because the source's entry lacks null_keys.
@@ -101,7 +105,8 @@ func (c *Contract) needsResultCapCheck() bool {
 		c.RangePushdown != query.PushdownNone && c.Ordering.Field == source.TimeField && c.HasKey
 }
 
-// liesBeyondEnd reports whether read, which has given reply, was sent ahead to an address after the end that earlier has met.
+// liesBeyondEnd reports whether read, which has given reply, was sent ahead to an address after the end that earlier
+// has met.
 func (c *Contract) liesBeyondEnd(read *Read, reply *Reply, earlier *Read) bool {
 	return len(reply.Rows) == 0 && earlier != nil && earlier.Limit > 0 && earlier.StartKey == read.StartKey &&
 		c.getRowIndex(read.Cursor) > c.getRowIndex(earlier.Cursor)

@@ -2,7 +2,8 @@ package iterator
 
 import "github.com/fedsearch/fedsearch/internal/source"
 
-// reverse returns Batch.Reversed for the first of rows, which follows before. isLast is true if rows end their selection.
+// reverse returns Batch.Reversed for the first of rows, which follows before. isLast is true if rows end their
+// selection.
 func reverse(contract *Contract, before *keyedPosition, rows []ScannedRow, isLast bool) *Continuation {
 	key := rows[0].Key
 	switch {
@@ -21,7 +22,8 @@ func reverse(contract *Contract, before *keyedPosition, rows []ScannedRow, isLas
 	return &Continuation{Key: LastKey, Position: ended.encode()}
 }
 
-// reverseInsideRun is reverse for a row that ties may precede. In the opposite order, it and the later ties are consumed.
+// reverseInsideRun is reverse for a row that ties may precede. In the opposite order, it and the later ties are
+// consumed.
 func reverseInsideRun(contract *Contract, rows []ScannedRow, isLast bool) *Continuation {
 	capabilities := &contract.Capabilities
 	_, tieCount := findTies(rows, rows[0].Key)

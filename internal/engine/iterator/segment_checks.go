@@ -9,7 +9,8 @@ import (
 // maxSegmentCheckCount bounds the attempts of a check during each of which the source has changed.
 const maxSegmentCheckCount = 4
 
-// getEarlyTimeKey returns a key that precedes ordinary times in the order of the stream, and whose year every API accepts.
+// getEarlyTimeKey returns a key that precedes ordinary times in the order of the stream, and whose year every API
+// accepts.
 func (c *Contract) getEarlyTimeKey() Key {
 	year := 1980
 	if c.Ordering.IsDescending {
@@ -39,8 +40,8 @@ func (p *prober) probeTail(finish func(tailState)) {
 }
 
 // checkImpliedLead refuses a source whose last row without a time follows one with a time. Its entry has not declared
-// where such rows are, and its ranges would omit them. It takes one request, unless that finds such a row. previous is the
-// result of the last attempt.
+// where such rows are, and its ranges would omit them. It takes one request, unless that finds such a row. previous is
+// the result of the last attempt.
 func (p *prober) checkImpliedLead(previous probeResult, attemptCount int, finish func(tailState)) {
 	p.readLastNullRow(func(last probeResult) error {
 		switch {
@@ -71,7 +72,8 @@ func (p *prober) findKeyAfterNullRows(read *Read, reply *Reply, lastKey Key, fin
 	canUseRange := knowsLastKey && p.contract.seeks() && (lastKey.HasValue() || p.contract.KeyType == query.Time)
 	next := *read
 	next.Cursor, next.Limit = reply.NextCursor, 0
-	p.findRow(next, p.contract.Capabilities.MaxPageSize, func(row *ScannedRow) bool { return row.Key.HasValue() }, func(later probeResult) error {
+	isKeyed := func(row *ScannedRow) bool { return row.Key.HasValue() }
+	p.findRow(next, p.contract.Capabilities.MaxPageSize, isKeyed, func(later probeResult) error {
 		ranged := Read{StartKey: lastKey.GetSuccessor(), Limit: 1}
 		if !lastKey.HasValue() {
 			ranged.StartKey = p.contract.getEarlyTimeKey()

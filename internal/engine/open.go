@@ -350,5 +350,6 @@ func (w *openedWalk) authorize() error {
 	if len(forbidden) > 0 {
 		return newProblemWithSources(api.CodeForbidden, forbidden, "continue without them with drop_sources")
 	}
+	w.assignHintBytes()
 	return nil
 }

@@ -20,6 +20,7 @@ type GatewayPaging struct {
 	RowCost            int    `json:"row_cost,omitempty" yaml:"row_cost,omitempty"`
 	MaxCursorBytes     int    `json:"cursor_bytes,omitempty" yaml:"cursor_bytes,omitempty"`
 	MaxTimeCursorBytes int    `json:"time_cursor_bytes,omitempty" yaml:"time_cursor_bytes,omitempty"`
+	MaxHintBytes       int    `json:"hint_bytes,omitempty" yaml:"hint_bytes,omitempty"`
 	MaxIDBytes         int    `json:"id_bytes,omitempty" yaml:"id_bytes,omitempty"`
 	OpaqueRowCursors   bool   `json:"opaque_row_cursors,omitempty" yaml:"opaque_row_cursors,omitempty"`
 	ReversesCursors    bool   `json:"reverses_cursors,omitempty" yaml:"reverses_cursors,omitempty"`
@@ -37,19 +38,20 @@ func NewGatewayPaging(capabilities *source.Capabilities) *GatewayPaging {
 		MaxIDBytes: capabilities.MaxIDBytes, OpaqueRowCursors: capabilities.OpaqueRowCursors,
 		ReversesCursors: capabilities.ReversesCursors, HasTimeInEveryRow: capabilities.HasTimeInEveryRow,
 		ReadsSequentially: capabilities.ReadsSequentially, PushesByField: capabilities.PushesByField,
+		MaxHintBytes: capabilities.MaxHintBytes,
 	}
 }
 
 func (p *GatewayPaging) applyTo(capabilities *source.Capabilities, settings *config.Source) error {
 	const maxValue = 1 << 20
 	cursorType := slices.Index(cursorTypeNames, p.CursorType)
-	sizes := []int{p.MaxPageSize - 1, p.MaxLimit, p.RowCost, p.MaxCursorBytes, p.MaxTimeCursorBytes, p.MaxIDBytes}
+	sizes := []int{p.MaxPageSize - 1, p.MaxLimit, p.RowCost, p.MaxCursorBytes, p.MaxTimeCursorBytes, p.MaxIDBytes, p.MaxHintBytes}
 	if cursorType < 0 || slices.Min(sizes) < 0 || slices.Max(sizes) > maxValue {
 		return settings.Errorf("upstream.paging", "cursor_type is unknown, or a size is out of range; %s", reprintAdvice)
 	}
 	capabilities.CursorType, capabilities.OpaqueRowCursors = source.CursorType(cursorType), p.OpaqueRowCursors
 	capabilities.MaxPageSize, capabilities.MaxLimit, capabilities.FixedPageSize = p.MaxPageSize, p.MaxLimit, p.FixedPageSize
-	capabilities.RowCost, capabilities.MaxIDBytes = p.RowCost, p.MaxIDBytes
+	capabilities.RowCost, capabilities.MaxIDBytes, capabilities.MaxHintBytes = p.RowCost, p.MaxIDBytes, p.MaxHintBytes
 	capabilities.MaxCursorBytes, capabilities.MaxTimeCursorBytes = p.MaxCursorBytes, p.MaxTimeCursorBytes
 	capabilities.ReversesCursors, capabilities.HasTimeInEveryRow = p.ReversesCursors, p.HasTimeInEveryRow
 	capabilities.ReadsSequentially, capabilities.PushesByField = p.ReadsSequentially, p.PushesByField

@@ -73,6 +73,8 @@ type Source struct {
 	IsCurrent bool
 	// HasLostRanges is true if the configuration now forbids the ranges of Method. A token does not hold it.
 	HasLostRanges bool
+	// MaxHintBytes is that of source.PageRequest. A token does not hold it.
+	MaxHintBytes int
 	// MaxConcurrency is set by SetLimits.
 	MaxConcurrency int
 	// Fallbacks lists, best first, the other ways to read the source, should this one not fit the token. Only Build sets it.
@@ -246,6 +248,7 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 	definition.Rules = stream.Rules{
 		KeepsSourceOrder: p.IsFormat1, UsesContract: p.UsesContract, KeyRules: planned.KeyRules,
 		MaxFileMemoryBytes: planned.MaxFileMemoryBytes, MaxFileBytes: planned.MaxFileBytes, MaxTextBytes: planned.MaxTextBytes,
+		MaxHintBytes: planned.MaxHintBytes,
 	}
 	if definition.KeyRules == source.KeyRulesCurrent && planned.lacksKeywordTrait(definition.Capabilities.Schema) {
 		definition.KeyRules = source.KeyRulesIndexedKeywords

@@ -47,6 +47,7 @@ type Rules struct {
 	KeepsSourceOrder, UsesContract                 bool
 	KeyRules                                       source.KeyRules
 	MaxFileMemoryBytes, MaxFileBytes, MaxTextBytes int
+	MaxHintBytes                                   int
 }
 
 // SetFilters sets the filters of d. getMatcher compiles residual.
@@ -62,6 +63,9 @@ func (d *Definition) BuildRequest(read *iterator.Read) source.PageRequest {
 		OmitsContent: d.OmitsContent, ReadsSequentially: d.Capabilities.ReadsSequentially,
 		KeepsSourceOrder: d.KeepsSourceOrder, UsesContract: d.UsesContract, KeyRules: d.KeyRules,
 		MaxFileMemoryBytes: d.MaxFileMemoryBytes, MaxFileBytes: d.MaxFileBytes, MaxTextBytes: d.MaxTextBytes,
+	}
+	if d.Class == iterator.ClassKeyset && d.Order != source.OrderSource && !read.IsReversed {
+		request.MaxHintBytes = max(min(d.MaxHintBytes, d.Capabilities.MaxHintBytes), 0)
 	}
 	switch {
 	case !read.IsReversed:

@@ -136,6 +136,9 @@ func (d *Definition) checkNextAddress(read *iterator.Read, reply *Reply) error {
 // checkCursorSize rejects a cursor that the token may have no space for. A seekable stream stores a cursor only if it has.
 func (d *Definition) checkCursorSize(cursor string) error {
 	maxBytes := d.Capabilities.GetMaxCursorBytes(d.Order)
+	if position, hint := d.Capabilities.SplitCursor(cursor); d.Order != source.OrderSource && len(hint) <= d.MaxHintBytes {
+		cursor = position
+	}
 	if d.Class == iterator.ClassSeekable && len(cursor) <= cursorpack.MaxLength || cursorpack.Fits(cursor, maxBytes) {
 		return nil
 	}

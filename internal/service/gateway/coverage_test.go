@@ -31,13 +31,13 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
 				"NullKeys ReadsSequentially IsUnverified MaxFileMemoryBytes FileLimit ClosedFields MaxPageSize FixedPageSize RowCost CursorType " +
-				"MaxCursorBytes MaxTimeCursorBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges PushesByField HasTimeInEveryRow",
-			local: "CursorFormat MaxHintBytes AppliesWholeFilter RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat",
+				"MaxCursorBytes MaxTimeCursorBytes MaxHintBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges PushesByField HasTimeInEveryRow",
+			local: "CursorFormat AppliesWholeFilter RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules IsUnverified " +
-				"UsesContract ReadsSequentially StreamFormat ReplyStreamFormat MaxFileMemoryBytes MaxFileBytes MaxTextBytes",
-			local: "Memory RetainedFields MaxHintBytes",
+				"UsesContract ReadsSequentially StreamFormat ReplyStreamFormat MaxFileMemoryBytes MaxFileBytes MaxTextBytes MaxHintBytes",
+			local: "Memory RetainedFields",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount UIDValidity", local: "IsRequestInFlight Resume"},

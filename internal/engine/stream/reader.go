@@ -117,7 +117,13 @@ func (r *Reader) finishBatch(batch *iterator.Batch) {
 		r.transport.Release(batch.ByteCount)
 		batch.ByteCount = 0
 	}
-	r.progress.AddBatch(batch)
+	if r.progress.AddBatch(batch); batch.IsLast { // Reads beyond the end are of no use.
+		for _, abandoned := range r.calls {
+			abandoned.abandon()
+		}
+		r.transport.Release(r.heldBytes)
+		r.calls, r.heldBytes = nil, 0
+	}
 }
 
 // updateCalls cancels the calls that reads lacks, and sends all of reads but the first.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/bookmark"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
@@ -33,7 +34,9 @@ const (
 // addRowList adds a bookmark.List to the page_token of page, the only page of r, unless merging again is as good or no list fits.
 func (r *walkRun) addRowList(page *Page) error {
 	merged := &r.lastMerged
-	if len(merged.Failures) > 0 || page.StopReason == api.StopRecovering || r.recorder.WasMergeCheap(len(page.Rows), r.hidesWork) {
+	rereadsTies := func(index int) bool { return r.token.Plan.Sources[index].Method.Class == iterator.ClassSeekable }
+	if len(merged.Failures) > 0 || page.StopReason == api.StopRecovering ||
+		r.recorder.WasMergeCheap(len(page.Rows), r.hidesWork, rereadsTies) {
 		page.RowListResult = RowListUnneeded
 		return nil
 	}

@@ -65,7 +65,7 @@ func (r *Recorder) ReadBatch(index int) (*iterator.Batch, error) {
 // WasMergeCheap reports whether merging the page of rowCount rows again is as good as a list: it took one reply of each source,
 // all asked for at once, and few spare rows. It never is if it read a source for which hidesWork is true.
 // The result depends only on what the merge consumed, so it is the same on every node.
-func (r *Recorder) WasMergeCheap(rowCount int, hidesWork func(index int) bool) bool {
+func (r *Recorder) WasMergeCheap(rowCount int, hidesWork, rereadsTies func(index int) bool) bool {
 	readRowCount := 0
 	for index, recorded := range r.sources {
 		readRowCount += recorded.demandedRowCount
@@ -76,7 +76,9 @@ func (r *Recorder) WasMergeCheap(rowCount int, hidesWork func(index int) bool) b
 			return false
 		}
 		batch := recorded.batches[0]
-		readRowCount += batch.EarlierTieCount + max(batch.RowCount-recorded.demandedRowCount, 0)
+		if readRowCount += max(batch.RowCount-recorded.demandedRowCount, 0); rereadsTies(index) {
+			readRowCount += batch.EarlierTieCount
+		}
 	}
 	return !r.hasLateDemand && readRowCount <= maxDenseRowsPerMatch*max(rowCount, api.DefaultPageSize)
 }

@@ -50,6 +50,13 @@ func setPageSize(maxPageSize int, cursorType source.CursorType) func(int, *testS
 	}
 }
 
+func setFixedPages(pageSize int, cursorType source.CursorType) func(int, *testSource) {
+	return func(index int, created *testSource) {
+		setPageSize(pageSize, cursorType)(index, created)
+		created.capabilities.FixedPageSize = true
+	}
+}
+
 func scatterTimes(cursorType source.CursorType, getMeanGap func(index int) time.Duration) func(int, *testSource) {
 	return func(index int, created *testSource) {
 		random, current := newRandom(uint64(index)+1000), baseTime
@@ -88,6 +95,12 @@ func listCostCases() []costCase {
 		{name: "pushed, keysets", hasNoKey: true, rowCount: 500, configure: setPageSize(100, source.CursorKeyset), maxRoundTripsP99: 1, maxRequests: 6, maxRowsPerNeeded: 1.01},
 		{name: "pushed, fixed pages of 25, no key", hasNoKey: true, rowCount: 500, maxRoundTripsP99: 4, configure: func(_ int, created *testSource) {
 			created.capabilities.MaxPageSize, created.capabilities.FixedPageSize = 25, true
+		}},
+		{name: "pushed, fixed pages of 30, no key, 20 sources", hasNoKey: true, sourceCount: 20, rowCount: 1000, maxRoundTripsP99: 1, configure: setFixedPages(30, source.CursorOpaque)},
+		{name: "pushed, page numbers, no key", hasNoKey: true, rowCount: 500, maxRoundTripsP99: 1, configure: setFixedPages(30, source.CursorPageNumber)},
+		{name: "newest, page numbers, no range", hasNoKey: true, sourceCount: 20, rowCount: 1500, order: api.OrderNewest, configure: func(index int, created *testSource) {
+			scatterTimes(source.CursorPageNumber, evenGap)(index, created)
+			setFixedPages(100, source.CursorPageNumber)(index, created)
 		}},
 		{name: "1 in 500, no key", hasNoKey: true, rowCount: 100_000, pageCount: 150, query: "zebra", matchRate: 0.002, configure: setPageSize(1000, source.CursorOpaque), maxRoundTripsP99: 1, maxRowsPerNeeded: 3.2},
 		{name: "newest, no range", hasNoKey: true, rowCount: 1500, pageCount: 1500, order: api.OrderNewest, configure: scatterTimes(source.CursorOpaque, evenGap), maxFirstRoundTrips: 1, maxRoundTripsP99: 1, maxRowsPerNeeded: 8.15},

@@ -144,7 +144,8 @@ func (l *anchorLocator) findAnchor() int {
 }
 
 func (l *anchorLocator) isEdited(index int) bool {
-	return l.content != 0 && uint8(l.rows[index].ContentHash) != l.content
+	difference := l.rows[index].ContentHash ^ l.content
+	return l.content != 0 && (uint8(difference) != 0 || l.content > 0xff && difference != 0)
 }
 
 func (l *anchorLocator) precedesSuccessor(cut int) bool {
@@ -211,7 +212,7 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 		return l.accept(cut), true
 	case shift == 0 && !l.isSearch:
 		// The stored cursor still leads here. If it holds a key, a search can find the anchor at another index.
-		l.content, l.wasReached = uint8(l.rows[index].ContentHash), !l.contract.IsAddressable()
+		l.content, l.wasReached = l.rows[index].ContentHash, !l.contract.IsAddressable()
 	case l.isEdited(index):
 		return missed, false
 	}
@@ -245,7 +246,9 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 	if isLate && !hasOtherSuccessor { // Without a successor, only the rows before a block show that it has moved.
 		comparedCount = trendHistoryLength - 1
 	}
-	hasPassedSuccessor := l.hasPassedSuccessor || l.isSuccessorAmong(l.rows[:index], l.expectedCut)
+	// An anchor that has kept its index and its predecessor has passed no row. A faulty cursor may have given the successor.
+	isInPlace := l.getShift(cut) == 0 && l.predecessor.isKnown()
+	hasPassedSuccessor := !isInPlace && (l.hasPassedSuccessor || l.isSuccessorAmong(l.rows[:index], l.expectedCut))
 	switch {
 	case hasPassedSuccessor, !l.followsPredecessors(index, comparedCount), l.precedesConsumedRows(cut):
 		return missed, false

@@ -16,9 +16,9 @@ type anchorPosition struct {
 	// rowCount is the number of rows up to the anchor.
 	rowCount int64
 	anchor   rowHash
-	// lastID is the id of the anchor, and content the low bits of its ContentHash.
+	// lastID is the id of the anchor, and content its ContentHash, or the low byte of that.
 	lastID  string
-	content uint8
+	content uint16
 	// successor and predecessor are the rows beside the anchor, and firstRow starts the stream.
 	successor, predecessor, firstRow rowHash
 	// keptTrends holds the orders that all consumed rows have kept.
@@ -138,7 +138,7 @@ func (p *anchorPosition) encode() string {
 // getFixedFields returns the part of p that needs no extension.
 func (p *anchorPosition) getFixedFields() anchorPosition {
 	return anchorPosition{
-		rowCount: p.rowCount, anchor: p.anchor.shorten(), content: p.content, successor: p.successor.shorten(),
+		rowCount: p.rowCount, anchor: p.anchor.shorten(), content: p.content & 0xff, successor: p.successor.shorten(),
 		keptTrends: p.keptTrends, maxRank: p.maxRank >> shortRankShift << shortRankShift, marksRows: p.marksRows,
 	}
 }
@@ -159,7 +159,7 @@ func decodeAnchorPosition(stored *Continuation) (decoded anchorPosition, _ error
 	if decoded.rowCount, decoded.marksRows = rowCount, flags&anchorMarksRows != 0; rowCount > 0 {
 		decoded.anchor = rowHash{bits: anchor, width: shortHashWidth}
 	}
-	decoded.content = uint8(cutField(flags&anchorHasContent != 0, 1))
+	decoded.content = uint16(cutField(flags&anchorHasContent != 0, 1))
 	decoded.keptTrends = trends(cutField(flags&anchorHasTrends != 0, 1)) & allTrends
 	if flags&anchorHasSuccessor != 0 {
 		decoded.successor = rowHash{bits: cutField(true, 2), width: shortHashWidth}
@@ -182,6 +182,10 @@ func (p *anchorPosition) codeExtension(codec *bitstream.Codec) {
 		p.anchor = newRowHash(xxh3.HashString(p.lastID), fullHashWidth)
 	} else if p.rowCount > 0 {
 		p.anchor.code(codec, shortHashWidth)
+	}
+	if high := uint8(p.content >> 8); p.content != 0 && codec.CodeFlag(high != 0) {
+		bitstream.CodeBits(codec, &high, 8)
+		p.content |= uint16(high) << 8
 	}
 	if p.successor.isKnown() {
 		p.successor.code(codec, shortHashWidth)
@@ -291,7 +295,7 @@ func (s *KeylessState) NewContinuation() Continuation {
 	converted := anchorPosition{marksRows: s.MarksRows, formerAnchor: newRowHash(s.FormerAnchorHash, s.FormerAnchorWidth/4*4)}
 	if s.RowCount > 0 {
 		converted.rowCount, converted.anchor = s.RowCount, newRowHash(s.AnchorHash, max(s.AnchorWidth/4*4, shortHashWidth))
-		converted.lastID, converted.content, converted.keptTrends = s.LastID, uint8(s.ContentHash), trends(s.KeptTrends)&allTrends
+		converted.lastID, converted.content, converted.keptTrends = s.LastID, s.ContentHash&0xff, trends(s.KeptTrends)&allTrends
 		converted.successor, converted.predecessor = convertShort(s.Successor), convertShort(s.Predecessor)
 		converted.firstRow, converted.maxRank = convertShort(s.FirstRow), s.MaxRank
 		converted.history = history(s.History).truncate(MaxHistoryLength)

@@ -161,7 +161,7 @@ func (p *anchorProof) setAnchor(rows, following []ScannedRow) {
 	if p.contract.IsOrderedByID() {
 		return
 	}
-	p.content, p.successor = uint8(last.ContentHash), rowHash{}
+	p.content, p.successor = last.ContentHash, rowHash{}
 	if len(following) > 0 {
 		p.successor = newRowHash(following[0].Hash, p.getSuccessorWidth())
 	}

@@ -72,6 +72,7 @@ func (c *cursorResumer) GetContinuation(rowCount int) (_ Checkpoint, isFound boo
 	default:
 		hint = c.getHint(position, rowCount)
 	}
+	hint.trimPageEnd(len(c.buffer.rows)-c.firstOffset-rowCount, rowCount)
 	return Checkpoint{RowCount: rowCount, Continuation: encodeContinuation(c.contract, position, hint)}, true
 }
 

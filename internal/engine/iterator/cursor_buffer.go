@@ -89,11 +89,10 @@ func (r *cursorReader) closeBuffer() {
 	r.hint.next, r.hint.nextOffset, r.hint.skipsEmptyReplies = source.Cursor{}, 0, false
 }
 
-// restoreBuffer reads the rows between the two cursors of the hint, and continues with then. The buffer stays empty if
+// restoreBuffer reads the rows between the two cursors of the hint, from first on. The buffer stays empty if
 // the source no longer has that many, or sends more in one reply.
-func (r *cursorReader) restoreBuffer(then func() (*Batch, error)) (*Batch, error) {
+func (r *cursorReader) restoreBuffer(first *pendingRead, then func() (*Batch, error)) (*Batch, error) {
 	hint := &r.hint
-	first := r.newRead(hint.cursor, hint.nextOffset)
 	return r.readRows(first, int(hint.nextOffset), func(rows []ScannedRow) (*Batch, error) {
 		if int64(len(rows)) >= hint.nextOffset && int64(len(first.reply.Rows)) <= hint.nextOffset {
 			r.buffer = rowBuffer{rows: rows[:hint.nextOffset], cursors: []bufferCursor{{cursor: hint.cursor, index: hint.index, read: first}}}
@@ -131,7 +130,9 @@ func (r *cursorReader) appendReply(read *pendingRead) (*Batch, error) {
 		return r.joinReply(read, len(rows))
 	}
 	sharedIndex := findHash(rows, later[0].Hash)
-	startsInside := findHash(later, rows[len(rows)-1].Hash) >= 0 && findHash(later, rows[0].Hash) >= 0 && len(rows) > 1
+	// A tie in no order may have moved into the reply alone.
+	startsInside := findHash(later, rows[len(rows)-1].Hash) >= 0 &&
+		(r.proof.hasStableOrder() || len(rows) > 1 && findHash(later, rows[0].Hash) >= 0)
 	if sharedIndex < 0 && !startsInside && !r.proof.leadsBack(&rows[len(rows)-1], &later[0]) {
 		return r.joinReply(read, len(rows))
 	}

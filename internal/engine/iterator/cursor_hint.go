@@ -51,13 +51,14 @@ type cursorHint struct {
 	estimates         cursorEstimates
 }
 
-// cursorEstimates is what the reader has learned about the sizes of its requests.
+// cursorEstimates is what the reader has learned about its next requests.
 type cursorEstimates struct {
 	// shortReplyCountdown is positive while a short reply is remembered.
 	shortReplyCountdown int64
 	// earlyMargin and lateMargin are the numbers of further rows that a request reads before the position and after its
 	// demand, because deletions and insertions have shifted the cursors.
 	earlyMargin, lateMargin int64
+	pageEnd                 pageEnd
 }
 
 // stall finds a cycle, with Brent's algorithm, in the replies since the last new row.
@@ -250,6 +251,7 @@ func (s *storedHint) code(codec *bitstream.Codec, key Key) {
 		codec.CodeCount(&estimates.shortReplyCountdown, shortReplyMemory)
 		codec.CodeCount(&estimates.earlyMargin, maxRowIndex)
 		codec.CodeCount(&estimates.lateMargin, maxRowIndex)
+		estimates.pageEnd.code(codec)
 		if codec.CodeBool(&s.isSkipImplied); s.isSkipImplied {
 			return
 		}

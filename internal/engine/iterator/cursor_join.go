@@ -183,6 +183,9 @@ func (r *cursorReader) confirmJoins(read *pendingRead, first, end int, then onVe
 	if overlapEnd := r.buffer.overlapEnd; first < overlapEnd && overlapEnd <= end || r.contract.HasStableCursors() {
 		return then(first >= overlapEnd || overlapEnd > end)
 	}
+	if r.isKnownJoin(read, first) {
+		return then(true)
+	}
 	if r.buffer.isConfirmed {
 		return r.checkReplyStart(read, read.again, then)
 	}

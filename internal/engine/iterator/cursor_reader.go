@@ -38,6 +38,8 @@ type cursorReader struct {
 	runStart runStart
 	// maxNewRows, if positive, bounds the new rows of a request, because a reply was too large.
 	maxNewRows int64
+	// recentMargin is cursorEstimates.earlyMargin for the shifts between the reads of this reader.
+	recentMargin int64
 	// startsSearch is the Batch.StartsSearch of the next batch.
 	startsSearch bool
 	// hasNewRows is true once a batch has had rows, so that the hint no longer comes from a token.
@@ -79,6 +81,8 @@ type pendingRead struct {
 	reply *Reply
 	// prefix, if set, obtains a cursor inside the reply. again repeats the read after the replies on both sides of it.
 	prefix, again *pendingRead
+	// neighbor, if set, reads the fixed page before or after that of the reply.
+	neighbor *pendingRead
 	// isPipelined is true if the read did not wait for the previous reply.
 	isPipelined bool
 }
@@ -161,7 +165,7 @@ func (r *cursorReader) send(read *pendingRead) *pendingRead {
 func (r *cursorReader) cancel(read *pendingRead) {
 	if read != nil {
 		r.sent = slices.DeleteFunc(r.sent, func(sent *pendingRead) bool {
-			return sent == read || sent == read.prefix || sent == read.again
+			return sent == read || sent == read.prefix || sent == read.again || sent == read.neighbor
 		})
 	}
 }
@@ -210,12 +214,16 @@ func (r *cursorReader) useReply(read *pendingRead) (*Batch, error) {
 		return r.appendReply(read)
 	}
 	// The buffer ended with the anchor when the token was made, so one read after the reply shows whether it still does.
-	r.repeatReplyStart(read)
-	return r.restoreBuffer(func() (*Batch, error) {
+	first, isAfterReply := read.neighbor, read.neighbor == nil
+	if isAfterReply {
+		first = r.newRead(r.hint.cursor, r.hint.nextOffset)
+		r.repeatReplyStart(read)
+	}
+	return r.restoreBuffer(first, func() (*Batch, error) {
 		if !r.holdsBuffer() {
 			return r.retry()
 		}
-		r.buffer.isConfirmed = true
+		r.buffer.isConfirmed = isAfterReply
 		return r.appendReply(read)
 	})
 }
@@ -274,7 +282,8 @@ func (r *cursorReader) arrive(read *pendingRead, located proof, found location) 
 		}
 		return r.checkRepeats(read, located, &found, func() (*Batch, error) {
 			r.proof = located
-			return r.collectPrefix(read, func() (*Batch, error) { return r.deliverRows(read, found) })
+			deliver := func() (*Batch, error) { return r.deliverRows(read, found) }
+			return r.collectPrefix(read, func() (*Batch, error) { return r.collectPageEnd(read, deliver) })
 		})
 	})
 }
@@ -312,7 +321,7 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 	if batch.IsLast {
 		r.sent, r.readAhead = nil, nil
 	}
-	return r.learnSuccessor(batch, resumer)
+	return r.learnSuccessor(read, batch, resumer)
 }
 
 // passReplyEnd chooses how to go on from the position, which follows the last row of the reply of read.

@@ -168,7 +168,7 @@ func (r *cursorReader) checkRanks(reply *Reply, detector repeatDetector, found *
 
 // learnSuccessor returns batch, after it has read the row that follows it if the page is expected to end there. Only that
 // row tells a move of consumed rows from an insertion before them.
-func (r *cursorReader) learnSuccessor(batch *Batch, resumer *cursorResumer) (*Batch, error) {
+func (r *cursorReader) learnSuccessor(delivered *pendingRead, batch *Batch, resumer *cursorResumer) (*Batch, error) {
 	detector, isDetector := r.proof.(repeatDetector)
 	rowCount := int64(batch.RowCount)
 	endsPage := r.needed.consumedRows == rowCount || r.needed.missingRows == rowCount
@@ -182,6 +182,10 @@ func (r *cursorReader) learnSuccessor(batch *Batch, resumer *cursorResumer) (*Ba
 		hint.moveTo(r.contract, hint.index+hint.skip-1)
 	}
 	read := r.newRead(hint.cursor, hint.skip+historyRunLength)
+	if hint.next.Valid && delivered.neighbor != nil && delivered.neighbor.Cursor != r.hint.cursor &&
+		len(resumer.buffer.rows) == len(delivered.reply.Rows) {
+		read = delivered.neighbor
+	}
 	return r.collect(read, func() (*Batch, error) {
 		if failure := read.reply.Err; failure != nil && !isCursorFailure(failure) { // The next batch replaces such a cursor.
 			return nil, failure

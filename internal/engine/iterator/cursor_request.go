@@ -41,7 +41,7 @@ func countOverlapRows(contract *Contract, position proof, hint *cursorHint) int6
 	if contract.CursorType == source.CursorPageNumber {
 		return position.countOverlapRows()
 	}
-	return position.countOverlapRows() + hint.estimates.earlyMargin
+	return position.countOverlapRows() + min(hint.estimates.earlyMargin, int64(contract.Capabilities.GetMaxLimit()/2))
 }
 
 func (r *cursorReader) countOverlapRows(position proof) int64 {
@@ -58,7 +58,7 @@ func (r *cursorReader) startRead() {
 	hint := &r.hint
 	if r.contract.IsAddressable() && !hint.isStalled() && !hint.next.Valid {
 		// Every insertion or deletion before an offset shifts it, and only the last consumed rows can show this.
-		index := hint.index + hint.skip - r.countOverlapRows(r.proof)
+		index := hint.index + hint.skip - r.proof.countOverlapRows() - r.getAddressMargin()
 		if !hint.cursor.Valid && r.proof.canReopen() && len(r.readAhead) == 0 {
 			index = 0 // Only the whole run shows a tie that has passed the consumed ones.
 		}
@@ -66,7 +66,7 @@ func (r *cursorReader) startRead() {
 	}
 	switch {
 	case hint.isStalled() && !r.holdsBuffer():
-		_, _ = r.restoreBuffer(func() (*Batch, error) { // It awaits a read.
+		_, _ = r.restoreBuffer(r.newRead(hint.cursor, hint.nextOffset), func() (*Batch, error) { // It awaits a read.
 			if !r.holdsBuffer() {
 				r.closeBuffer()
 			}
@@ -80,6 +80,19 @@ func (r *cursorReader) startRead() {
 		}
 		_, _ = r.collect(first, func() (*Batch, error) { return r.useReply(read) })
 	}
+}
+
+// getAddressMargin returns the number of further consumed rows with which a read from an offset starts. The first read of a
+// resume expects the shifts since the previous one, in the part of a reply that its new rows leave.
+func (r *cursorReader) getAddressMargin() int64 {
+	if r.contract.CursorType != source.CursorOffset {
+		return 0
+	}
+	if r.hasNewRows {
+		return r.recentMargin
+	}
+	newRows := min(r.widenRequest(r.needed.missingRows)+r.proof.countOverlapRows(), r.getMaxLimit()/2)
+	return min(r.hint.estimates.earlyMargin, r.getMaxLimit()-max(newRows, 1))
 }
 
 // takeRead returns the read that goes on from the hint. It also sends the reads that follow within the need.
@@ -113,13 +126,14 @@ func (r *cursorReader) takeRead() *pendingRead {
 	if len(r.readAhead) == 0 && r.needed.canReadAhead && r.attempts.retryCount == 0 && r.contract.IsAddressable() {
 		r.readAddressesAhead(head)
 	}
+	r.planPageEnd(head)
 	return head
 }
 
 // isShortOfPosition reports whether read was sent ahead for an earlier offset than the hint, and has no new row.
 func (r *cursorReader) isShortOfPosition(read *pendingRead) bool {
 	hint := &r.hint
-	return read.isPipelined && !hint.next.Valid && hint.stage == stageNone && hint.skip > r.countOverlapRows(r.proof) &&
+	return read.isPipelined && !hint.next.Valid && hint.stage == stageNone && hint.skip > r.proof.countOverlapRows()+r.recentMargin &&
 		r.contract.CursorType == source.CursorOffset && read.reply.NextCursor.Valid && int64(len(read.reply.Rows)) <= hint.skip
 }
 
@@ -165,7 +179,10 @@ func (r *cursorReader) widenRequest(missingRows int64) int64 {
 
 // getPlannedOverlap returns the number of rows by which a request that is planned before the previous reply overlaps it.
 func (r *cursorReader) getPlannedOverlap() int64 {
-	overlap := 1 + r.hint.estimates.earlyMargin
+	overlap := 1 + r.recentMargin
+	if !r.contract.IsAddressable() { // The next resume starts at that cursor.
+		overlap = 1 + min(r.hint.estimates.earlyMargin, r.getMaxLimit()/2)
+	}
 	if !r.proof.hasStableOrder() {
 		return max(overlap, min(unstableTieOverlap, (r.getMaxLimit()+1)/2))
 	}
@@ -310,7 +327,11 @@ func (r *cursorReader) learnShift(cut int) {
 	if isRunCheck := shift == 0 && r.contract.HasKey && !r.proof.hasStableOrder(); r.attempts.hasMissed && shift <= 0 && !isRunCheck {
 		r.widenEarlyMargin()
 	}
-	estimates.earlyMargin = min(max(estimates.earlyMargin, -2*shift), maxMargin)
+	if r.contract.IsAddressable() {
+		estimates.earlyMargin = min(max(estimates.earlyMargin, -2*shift), r.getMaxLimit())
+	} else {
+		estimates.earlyMargin = min(max(estimates.earlyMargin, -2*shift), maxMargin)
+	}
 	estimates.lateMargin = min(max(estimates.lateMargin, 2*shift), maxMargin)
 	if r.contract.Capabilities.FixedPageSize && r.contract.CursorType != source.CursorOffset {
 		estimates.earlyMargin, estimates.lateMargin = 0, 0
@@ -320,5 +341,8 @@ func (r *cursorReader) learnShift(cut int) {
 
 func (r *cursorReader) widenEarlyMargin() {
 	margin := &r.hint.estimates.earlyMargin
-	*margin = min(max(2**margin, minShiftMargin), r.getMaxLimit()/2)
+	*margin = max(*margin, min(max(2**margin, minShiftMargin), r.getMaxLimit()/2))
+	if r.hasNewRows {
+		r.recentMargin = min(max(2*r.recentMargin, minShiftMargin), r.getMaxLimit()/2)
+	}
 }

@@ -154,7 +154,7 @@ func (b *bisection) finish() (*Batch, error) {
 		r.hint.stage = stageBisected
 	}
 	if r.hint.skip > 2*b.stride { // Rows were deleted, and the search is not to read ahead to their former index.
-		r.hint.estimates.earlyMargin = r.getMaxLimit() / 2
+		r.hint.estimates.earlyMargin = r.getMaxLimit()
 	}
 	r.hint.skip = min(max(r.hint.skip, 0), b.stride)
 	return r.newEmptyBatch()

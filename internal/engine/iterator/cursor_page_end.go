@@ -1,0 +1,101 @@
+package iterator
+
+import (
+	"github.com/fedsearch/fedsearch/internal/base/bitstream"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// Two fixed pages join if each is read twice, and the second reads follow both first ones. Within one resume that takes two
+// round trips. So a resume that ends near the end of a page makes the first reads, and the next resume the second ones.
+
+const (
+	pageEndHashWidth = 24
+	// minPageEndDistance is the least number of rows that the next resume is expected to read: a turn of the interleave.
+	minPageEndDistance = 10
+)
+
+// pageEnd is what a hint knows about the end of the fixed page of its position.
+type pageEnd struct {
+	// cursor, if Valid, is the opaque cursor of the next page.
+	cursor source.Cursor
+	// lastRow has ended the page while firstRow started the next one. Both are known, or neither.
+	lastRow, firstRow rowHash
+}
+
+func (p *pageEnd) code(codec *bitstream.Codec) {
+	codeCursor(codec, &p.cursor)
+	p.lastRow.code(codec, 0)
+	p.firstRow.code(codec, 0)
+}
+
+// hasPageEnds reports whether the stream joins pages that share no row, and their two adjacent rows show a shift.
+func hasPageEnds(contract *Contract, position proof) bool {
+	isPaged := contract.CursorType == source.CursorPageNumber ||
+		contract.CursorType == source.CursorOpaque && contract.Capabilities.FixedPageSize
+	return isPaged && !contract.HasTightQuota && position.hasStableOrder() && !position.canReopen()
+}
+
+// planPageEnd sends the read of the other page at the join that head, the first read of a resume, has reached or nears.
+func (r *cursorReader) planPageEnd(head *pendingRead) {
+	hint, known := &r.hint, &r.hint.estimates.pageEnd
+	if r.hasNewRows || r.rowCount == 0 || r.attempts.retryCount > 0 || hint.isStalled() || !hasPageEnds(r.contract, r.proof) {
+		return
+	}
+	if hint.next.Valid {
+		if known.lastRow.isKnown() && !r.holdsBuffer() {
+			head.neighbor = r.send(r.newRead(hint.cursor, hint.nextOffset))
+		}
+		return
+	}
+	following := cursorHint{cursor: known.cursor}
+	if r.contract.IsAddressable() {
+		following.moveTo(r.contract, hint.index+int64(head.Limit))
+	}
+	switch remainingRows := int64(head.Limit) - hint.skip - r.needed.missingRows; {
+	case !following.cursor.Valid, len(r.readAhead) > 0:
+	case remainingRows < 0:
+		read := r.planRead(&cursorHint{cursor: following.cursor}, -remainingRows)
+		read.isPipelined, r.readAhead = true, []*pendingRead{r.send(read)}
+	case remainingRows < max(r.needed.missingRows, minPageEndDistance) && !known.lastRow.isKnown():
+		head.neighbor = r.send(r.newRead(following.cursor, 1))
+	}
+}
+
+// collectPageEnd records what the reply of read, and the page after it, show about its end.
+func (r *cursorReader) collectPageEnd(read *pendingRead, then func() (*Batch, error)) (*Batch, error) {
+	known, reply := &r.hint.estimates.pageEnd, read.reply
+	if len(r.buffer.rows) > len(reply.Rows) {
+		*known = pageEnd{}
+	}
+	known.cursor = source.Cursor{}
+	if !r.contract.IsAddressable() && hasPageEnds(r.contract, r.proof) {
+		known.cursor = reply.NextCursor
+	}
+	if read.neighbor == nil || read.neighbor.reply != nil {
+		return then()
+	}
+	return r.await(read.neighbor, func(following *Reply) (*Batch, error) {
+		if len(reply.Rows) > 0 && len(following.Rows) > 0 && reply.NextCursor.Valid {
+			known.lastRow = newRowHash(hashReply(reply), pageEndHashWidth)
+			known.firstRow = newRowHash(following.Rows[0].Hash, pageEndHashWidth)
+		}
+		return then()
+	})
+}
+
+// isKnownJoin reports whether the reply of read and the one before it, which holds the row at first, meet as they did in
+// the previous resume.
+func (r *cursorReader) isKnownJoin(read *pendingRead, first int) bool {
+	known, later := &r.hint.estimates.pageEnd, read.reply.Rows
+	replyStart := len(r.buffer.rows) - len(later)
+	return len(later) > 0 && known.firstRow.matches(&later[0]) && known.lastRow.matches(&r.buffer.rows[replyStart-1]) &&
+		r.proof.hasStableOrder() && len(r.listJoins(first, replyStart, false)) == 1
+}
+
+// trimPageEnd drops the cursor of the next page from h, unless remainingRows rows of this one are left for about two
+// resumes that consume consumedRows each.
+func (h *cursorHint) trimPageEnd(remainingRows, consumedRows int) {
+	if remainingRows == 0 || remainingRows >= 2*max(consumedRows, minPageEndDistance) {
+		h.estimates.pageEnd.cursor = source.Cursor{}
+	}
+}

@@ -21,11 +21,8 @@ func NewStreamFormat(description string) StreamFormat {
 
 // CheckReply returns a source_reconfigured error unless f is unknown or equals actual, the format of a reply.
 func (f StreamFormat) CheckReply(actual StreamFormat) error {
-	switch {
-	case f == 0 || f == actual:
+	if f == 0 || f == actual {
 		return nil
-	case actual == 0:
-		return Errorf(api.SourceReconfigured, "a later release of its gateway wrote the position; upgrade the gateway")
 	}
 	return Errorf(api.SourceReconfigured, "the order or the fields of its rows changed: "+
 		"its id has another type or collation on the server, or a gateway has other settings for it")

@@ -15,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
-	"github.com/fedsearch/fedsearch/internal/service/gateway"
 )
 
 const peersChange = "peers: the addresses of all nodes, so that a few of them hold each source's connections and quota"
@@ -49,26 +48,26 @@ func (p *prober) checkLatency(timeout time.Duration) {
 	}
 }
 
-// checkScanDuration reports a source for which a gateway's longest reply takes over half of its timeout.
+// maxScanDuration is about the time for which a user waits for a page.
+const maxScanDuration = 32 * time.Second
+
+// checkScanDuration reports a source whose scan without a match delays a page for over maxScanDuration.
 func (p *prober) checkScanDuration(settings *config.Gateway) {
 	duration := p.getPageDuration()
 	if rate := p.settings.Limits.RequestsPerSecond; rate > 0 {
 		duration = max(duration, time.Duration(float64(time.Second)/rate))
 	}
+	duration *= merge.MaxMatchlessReplies
 	scanDuration := duration * time.Duration(settings.MaxScanRequests)
-	if scanDuration <= settings.SourceTimeout/2 {
+	if scanDuration <= maxScanDuration {
 		return
 	}
-	change := "max_page_size to fewer rows, or source_timeout here and in the engine"
-	if requestCount := int(settings.SourceTimeout / 2 / duration); requestCount >= config.MinScanRequests {
+	change := fmt.Sprintf("max_scan_requests: %d, and max_page_size to fewer rows", config.MinScanRequests)
+	if requestCount := int(maxScanDuration / duration); requestCount >= config.MinScanRequests {
 		change = fmt.Sprintf("max_scan_requests: %d", requestCount)
 	}
-	addFinding := p.addAdvice
-	if scanDuration > max(settings.SourceTimeout, gateway.MaxReplyDuration) {
-		addFinding = p.addFault
-	}
-	addFinding(change, "a scan of max_scan_requests %d pages takes about %v, and an engine's entry without `upstream` allows it source_timeout %v",
-		settings.MaxScanRequests, scanDuration.Round(time.Millisecond), settings.SourceTimeout)
+	p.addAdvice(change, "with max_scan_requests %d, a page that finds no match can take about %v",
+		settings.MaxScanRequests, scanDuration.Round(time.Second))
 }
 
 // checkToken plans the query "*" in each order, over the sources that serve it.

@@ -245,7 +245,7 @@ func TestSlowSourceNeedsAShorterScan(t *testing.T) {
 	settings := &config.Gateway{SourceTimeout: 4 * time.Second, MaxScanRequests: 16}
 	for milliseconds, expected := range map[float64]string{
 		100: "sources: 0, faults: 0, advice: 0", 200: "max_scan_requests: 10\nsources: 0, faults: 0", 400: "max_scan_requests: 5\nsources: 0, faults: 0",
-		900: "source_timeout here and in the engine", 4000: "sources: 0, faults: 1",
+		900: "max_page_size to fewer rows", 4000: "can take about 17m4s",
 	} {
 		p := newProber(&config.Source{Name: "mail"})
 		p.report.PageMilliseconds = milliseconds

@@ -94,7 +94,7 @@ func (p *prober) suggestMember(fieldName string, records []record.Record) string
 // checkPushdown filters by one sampled value of each field for which the configuration declares pushdown.
 func (p *prober) checkPushdown(ctx context.Context, records []record.Record) {
 	for _, field := range p.settings.Fields {
-		// A gateway filters with the engine's own code, and its progress markers would count as rows.
+		// A gateway filters with the engine's own code. `check --gateway` examines the source behind it.
 		if field.Pushdown == query.PushdownNone || p.capabilities.AppliesWholeFilter {
 			continue
 		}

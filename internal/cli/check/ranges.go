@@ -64,7 +64,7 @@ func (p *prober) checkRanges(ctx context.Context) {
 	var checked []iterator.Method
 	for _, order := range orders {
 		for rank, method := range plan.ListMethods(p.connector, order) {
-			// A gateway's progress markers are no rows. `check --gateway` examines the source behind it.
+			// `check --gateway` examines a source behind a gateway.
 			if method.Class != iterator.ClassSeekable || p.capabilities.AppliesWholeFilter || slices.Contains(checked, method) || p.findings.CountFaults() > 0 {
 				continue
 			}

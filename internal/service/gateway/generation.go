@@ -110,5 +110,5 @@ func (n *generation) close(kept *generation) {
 }
 
 func (n *generation) getMaxReplyDuration() time.Duration {
-	return max(MaxReplyDuration, n.settings.SourceTimeout)
+	return max(maxReplyDuration, n.settings.SourceTimeout)
 }

@@ -13,8 +13,8 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// heartbeatBytes for each interval is twice the rate below which an engine takes a reply for silence.
 	heartbeatBytes = 1 << 10
-	// MaxReplyDuration bounds a count that has a heartbeat, unless source_timeout is longer.
-	MaxReplyDuration = time.Minute
+	// maxReplyDuration bounds a count that has a heartbeat, unless source_timeout is longer.
+	maxReplyDuration = time.Minute
 )
 
 // heartbeat sends whitespace ahead of a slow count or record for as long as the source keeps delivering, or the request waits

@@ -113,6 +113,18 @@ func TestPageTakesOneRequestToEachSite(t *testing.T) {
 	}
 }
 
+func TestSmallExportAndCountTakeOneRequestToASite(t *testing.T) {
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 350})
+	remote := startSite(t, 1, entry, entry, entry, entry)
+	node := newEngine(t, remote.entries...)
+	assert.Len(t, exportSources(t, node, api.SearchRequest{Query: "otter"}), 4)
+	assert.EqualValues(t, 1, remote.requestCount.Swap(0), "export")
+	require.NoError(t, node.Count(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "otter"}, func(*engine.CountReport) error {
+		return nil
+	}))
+	assert.EqualValues(t, 1, remote.requestCount.Load(), "count")
+}
+
 func TestSourcesOfASiteShareTheRequestsForValuesAndScopes(t *testing.T) {
 	_, entry := serveSimulator(t, federation.Settings{"row_count": 30})
 	var entries []string

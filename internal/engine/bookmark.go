@@ -256,7 +256,9 @@ func (w *openedWalk) fetchListedRows(ctx context.Context, list *bookmark.List, p
 		SourceNames: page.SourceNames,
 		OpenSource: func(index int) bookmark.Source {
 			call := scheduler.Call{Caller: w.caller.ID, AllowIncomplete: allowsIncomplete}
-			return bookmark.Source{Definition: w.defineSource(index), Policy: w.sources[index].Policy, Call: call}
+			definition := w.defineSource(index)
+			start := w.token.State.GetStart(index, definition.Class == iterator.ClassSeekable && definition.AllowsRanges())
+			return bookmark.Source{Definition: definition, Policy: w.sources[index].Policy, Call: call, Start: start}
 		},
 		OpenStreams: func(ctx context.Context) bookmark.Streams {
 			prefetcher, reader := streamWalk.openStreams(ctx, merge.Options{AllowIncomplete: allowsIncomplete})

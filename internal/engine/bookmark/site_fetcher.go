@@ -3,6 +3,7 @@ package bookmark
 import (
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
@@ -20,15 +21,21 @@ type fetchFunc func() ([]*iterator.Match, error)
 // reaches one of them. A gateway sends only the matches of a range, so no selection skips a row.
 func planSiteSelections(definition *stream.Definition, batches []*iterator.Batch, matches []streamMatch) []selection {
 	hasTightRange := definition.RangePushdown == query.PushdownExact || !batches[len(batches)-1].IsRangeLoose
-	isUnreachable := func(match streamMatch) bool { return !canReachByKey(definition, match) || match.run.start < 0 }
+	isUnreachable := func(match streamMatch) bool { return !canReachByKey(definition, match) }
 	if definition.Class != iterator.ClassSeekable || !definition.AllowsRanges() || !definition.PushesRangeEnd || !hasTightRange ||
 		slices.ContainsFunc(matches, isUnreachable) {
 		return nil
 	}
-	selections := groupMatches(definition, matches, true)
+	// The run of ties in which the page starts may have earlier matches, so it is read from the page's position.
+	leadingCount := sort.Search(len(matches), func(index int) bool { return matches[index].run.start >= 0 })
+	selections := groupMatches(definition, matches[leadingCount:], true)
 	for index := range selections {
 		selections[index].rowCount += selections[index].skipCount
 		selections[index].skipCount = 0
+	}
+	if leadingCount > 0 {
+		leading := selection{request: &iterator.Read{Limit: matches[leadingCount-1].index + 1}, matchCount: leadingCount}
+		selections = slices.Insert(selections, 0, leading)
 	}
 	return selections
 }
@@ -46,10 +53,12 @@ func (s *sourceFetcher) prepareLocators(ctx context.Context, dispatcher *site.Di
 	}
 }
 
-// prepareSelection does the same for the ranges of read.
+// prepareSelection does the same for the ranges of read, or without any for the rows after the page's position.
 func (s *sourceFetcher) prepareSelection(ctx context.Context, dispatcher *site.Dispatcher, read *selection) fetchFunc {
 	if len(read.ranges) == 0 {
-		return func() ([]*iterator.Match, error) { return nil, ErrMismatch }
+		rowCount := int64(read.request.Limit)
+		demand := iterator.Demand{MinRowCount: rowCount, MaxRowCount: rowCount, MinMatchCount: int64(read.matchCount)}
+		return s.prepareSiteRead(ctx, dispatcher, site.ReaderOptions{Definition: s.Definition, Start: s.Start}, demand)
 	}
 	definition := *s.Definition
 	definition.Pushed = read.buildFilter(s.Definition, s.Definition.KeyType)

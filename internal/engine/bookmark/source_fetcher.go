@@ -18,6 +18,8 @@ type Source struct {
 	Definition *stream.Definition
 	Policy     *scheduler.Policy
 	Call       scheduler.Call
+	// Start is the position at which the page begins.
+	Start iterator.Start
 }
 
 // sourceFetcher sends the requests of one Source. It is safe for concurrent use.

@@ -66,6 +66,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [scheduler](scheduler.md) | One scheduler for each source |
 | [sign-in](sign-in.md) | Groups, signing keys and the sign-in of the command line |
 | [simulator](simulator.md) | Simulator |
+| [site-request](site-request.md) | A site is one request |
 | [source-contract](source-contract.md) | A source declares where its rows without a time sort |
 | [source-health](source-health.md) | Source health |
 | [source-owners](source-owners.md) | Source owners |

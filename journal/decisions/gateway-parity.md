@@ -1,5 +1,7 @@
 # A gateway that changes nothing but speed
 
+The [site request](site-request.md) has replaced the progress markers and the gateway cursors that this entry describes.
+
 ## Problem
 
 Through a gateway, `~kickback` and `*back` missed attachments, `export --originals` wrote no file and reported success,

@@ -1,5 +1,7 @@
 # Gateway: reporting progress without breaking the order
 
+The [site request](site-request.md) has replaced the progress markers and the gateway cursors that this entry describes.
+
 ## Problem
 
 A filter that keeps 1 row in 500 moves 13 to 20 MB for a page of 50. A gateway removes those bytes, but it also hides

@@ -28,7 +28,7 @@ type gatewayConnector struct {
 	member       site.Member
 	client       *siteClient
 	closeClient  func()
-	hasCount     bool
+	options      *options
 	// description is zero if the entry has none.
 	description GatewayDescription
 	// fetchedScope is nil until the gateway has described its source.
@@ -48,7 +48,7 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	case settings.MaxCursorBytes == 0:
 		return nil, settings.Errorf("max_cursor_bytes", "a value is required; `fedsearch gateway --print-sources` prints the whole entry")
 	}
-	gateway := &gatewayConnector{hasCount: o.Count}
+	gateway := &gatewayConnector{options: o}
 	if gateway.capabilities, err = buildGatewayCapabilities(settings, o); err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func (c *gatewayConnector) FetchPage(ctx context.Context, request source.PageReq
 }
 
 func (c *gatewayConnector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
-	if !c.hasCount {
+	if !c.options.Count {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
 	header := identityHeader.Clone()

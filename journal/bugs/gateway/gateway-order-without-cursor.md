@@ -13,8 +13,7 @@
 - **Cost:** Up to 22 bits a source. The first resume of an earlier position without a cursor takes 4 more requests, and a further
   replay for each candidate if the gateway has several.
 - **Test:** `TestReconfiguredSourceKeepsItsRowsOrIsRefused`, `TestPositionWithoutFormatAndCursorIsFoundInItsOwnOrder`,
-  `TestFullTokensOfAnEarlierReleaseKeepTheirRows`, `TestRESTBookmarksOfAnEarlierReleaseKeepTheirRows`. Expected to fail:
-  `TestEarlierNodeWithAnOlderEntryGetsTheOrderOfAFormat3Gateway`.
+  `TestFullTokensOfAnEarlierReleaseKeepTheirRows`, `TestRESTBookmarksOfAnEarlierReleaseKeepTheirRows`.
 
 ## What cannot hold
 

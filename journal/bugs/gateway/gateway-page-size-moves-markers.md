@@ -7,4 +7,4 @@
   each request sends it. The markers of an unchanged gateway are the same with and without it, so earlier releases can ignore the column.
 - **Cost:** A few bytes of the token. Entries must be printed again; a search that began with an older entry has no record of the size.
 - **Test:** `TestInterleaveKeepsItsOrderAfterAChangeOfPageSizeAtAGateway`.
-- **Open:** `TestInterleaveUnderAnEntryWithoutMarkerPageSizeKeepsItsOrder` has such an entry, and is expected to fail.
+- **Later:** The [site request](../../decisions/site-request.md) has no markers. `TestInterleaveUnderAnEntryWithoutMarkerPageSizeKeepsItsOrder` has such an entry, and passes.

@@ -1,0 +1,59 @@
+# A site is one request
+
+## Problem
+
+A gateway imitated a source. The node planned its reads, and sent one request for each source and each reply. To keep the order
+of the interleave, the gateway sent rows that did not match as progress markers, and to keep its own position it packed a second
+position into each cursor. So positions, recovery and verification existed twice, the order depended on the gateway, and a node had
+connections and queues for every source.
+
+## Decision
+
+The gateway runs the node's own reader, and the protocol carries that reader's interface: a start and a demand go in, and batches come out.
+
+- **One request for each flush.** `site.Dispatcher` gathers the demands of a page, and flushes when the merge has to wait. A demand that
+  comes while the merge can go on is often never needed. Exports and counts flush after a short delay instead.
+- **Batches count the rows that they scanned.** That is all that the interleave needs, so markers are gone. The entry states the paging of the
+  source, and the node plans the same method and window as for a direct one. The order is then the same with any set of gateways.
+- **A batch carries checkpoints,** one after each match that is more than 16 rows from the last. A page can end anywhere without asking again.
+- **The gateway wraps a continuation only if its method differs from the node's plan,** which happens under an entry of an earlier release.
+- **A stream ends by counts:** 1,024 replies, 4 MiB of matches, or its share of replies without a match.
+- **The site reads on to a goal.** Once the demands are served, the gateway extends the streams in rounds until it holds the matches of a
+  page, or has reached a key that the page cannot pass. A round depends only on the batches before it, so the result is deterministic.
+- **Replicas are chosen by the node.** A cut reply continues on another from the last checkpoint. That is safe because a batch depends only on its start.
+- **Scopes and value lists are one request for each site too.** The sources of a site share the request that is in flight.
+
+## Second requests
+
+`go test ./internal/service/gateway -run '^$' -bench SecondSiteRequests` walks 100 random searches for 8 pages over 60 random sources at 10 sites, in four
+federations. It counts the pages on which any site gets a second request, and the requests that the sources receive.
+
+| Searches | Version | Second request, first and next pages | Source requests, first and next pages |
+| --- | --- | --- | --- |
+| pushed, interleave | the forecasts for direct sources | 15% and 8.4% | 30 and 14.7 |
+| | unfiltered until a batch says otherwise | 1% and 1.1% | 31 and 12.4 |
+| | with the goal | 1% and 0.8% | 31 and 12.4 |
+| pushed, newest | the forecasts for direct sources | 23% and 13.1% | 40 and 16.0 |
+| | unfiltered until a batch says otherwise | 10% and 2.1% | 48 and 16.8 |
+| | with the goal | 0% and 0.6% | 55 and 18.6 |
+| scans, interleave | the forecasts for direct sources | 54% and 7.4% | 133 and 71 |
+| | with the goal | 39% and 4.8% | 141 and 70 |
+| scans, newest | the forecasts for direct sources | 54% and 21.4% | 172 and 88 |
+| | with the goal | 42% and 6.3% | 198 and 97 |
+
+`TestPageTakesOneRequestToEachSite` requires one request for first pages, next pages and bookmarks at two uneven sites, in every order and for scans.
+
+## Options that lost
+
+| Option | Why not |
+| --- | --- |
+| A goal for the first page of every scan | Each of ten sites then scans for a whole page. Second requests fell to between 25 and 30%, and the source requests doubled. A site with 40% of the sources still gets that goal. |
+| Merging at the gateway | The order would depend on which sources share a site, and a token would change when a source moves. |
+| Ending a reply after a time | One token could give different pages. |
+| Serving the earlier protocol too | It needs the earlier positions and markers. A site runs both binaries during a switch instead. |
+
+## Open
+
+- The first page of a scan over many small sites often takes a second round trip, since no site knows the density at the others.
+- A source's own count is still one request for each source, which a count sends only for a source with more than one reply of rows.
+- Replicas do not share `limits`, and a reply has no redundancy against packet loss.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,7 +22,10 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-var changeSeedCount = flag.Int("samples.seeds", 0, "the number of walks that TestGenerateChangeSamples draws")
+var (
+	changeSeedCount = flag.Int("samples.seeds", 0, "the number of walks that TestGenerateChangeSamples draws")
+	fillsTokens     = flag.Bool("samples.full", false, "each of those walks is as large as the release accepts")
+)
 
 // changeSampler draws one sample from a node of the release.
 type changeSampler struct {
@@ -41,12 +45,12 @@ func (s *changeSampler) drawSearch() (search api.SearchRequest, sources []*model
 	search.Query, search.Order = "walk:"+s.WalkName, allOrders[s.random.IntN(len(allOrders))]
 	sourceCount, needsRanges := 1+s.random.IntN(3), search.Order != api.OrderInterleave && s.random.IntN(3) == 0
 	if s.random.IntN(25) == 0 {
-		sourceCount = 60 + s.random.IntN(modelSourceCount-60)
+		sourceCount = 60 + s.random.IntN(len(s.model.sources)-60)
 	}
 	if sourceCount > 3 || s.random.IntN(2) == 0 {
 		search.Query += " tag:true"
 	}
-	for _, index := range s.random.Perm(modelSourceCount) {
+	for _, index := range s.random.Perm(len(s.model.sources)) {
 		if drawn := s.model.sources[index]; len(sources) < sourceCount && (!needsRanges || drawn.timePushdown != "none") {
 			search.Sources, sources = append(search.Sources, drawn.name), append(sources, drawn)
 		}
@@ -55,6 +59,33 @@ func (s *changeSampler) drawSearch() (search api.SearchRequest, sources []*model
 		search.StartTime = modelStartTime.Add(time.Duration(s.random.IntN(4000)) * time.Second).Format(time.RFC3339)
 	}
 	return search, sources
+}
+
+// drawFullSearch returns a search with as many sources, and then as long a query, as the release accepts.
+func (s *changeSampler) drawFullSearch() (search api.SearchRequest, sources []*modelSource) {
+	search.Query, search.Order = "walk:"+s.WalkName+" tag:true", allOrders[s.random.IntN(len(allOrders))]
+	needsRanges := s.random.IntN(2) == 0
+	for _, index := range s.random.Perm(len(s.model.sources)) {
+		if drawn := s.model.sources[index]; drawn.keepsContract() && (!needsRanges || drawn.timePushdown == "exact") {
+			search.Sources, sources = append(search.Sources, drawn.name), append(sources, drawn)
+		}
+	}
+	var terms []string
+	for range 500 {
+		terms = append(terms, fmt.Sprintf(" NOT tag:x%x", s.random.Uint32()))
+	}
+	resize := func(sourceCount, termCount int) api.SearchRequest {
+		return api.SearchRequest{
+			Query: search.Query + strings.Join(terms[:termCount], ""), Order: search.Order, Sources: search.Sources[:sourceCount], PageSize: new(1),
+		}
+	}
+	isRefused := func(request api.SearchRequest) bool {
+		return postJSON(s.t, s.walk.url+"/v1/search", request).status/100 == 4
+	}
+	termCount := s.random.IntN(2) * s.random.IntN(200)
+	sourceCount := sort.Search(len(sources), func(count int) bool { return isRefused(resize(count+1, termCount)) })
+	termCount += sort.Search(len(terms)-termCount, func(count int) bool { return isRefused(resize(sourceCount, termCount+count+1)) })
+	return resize(sourceCount, termCount), sources[:sourceCount]
 }
 
 func (s *changeSampler) advanceEpoch() {
@@ -147,7 +178,7 @@ func TestGenerateChangeSamples(t *testing.T) {
 	require.NoFileExists(t, *changeSamplesPattern, "stored samples never change")
 	key, err := exec.CommandContext(t.Context(), *sampledBinary, "keygen").Output()
 	require.NoError(t, err)
-	model, file := startSourceModel(t), changeSampleFile{TokenKey: strings.TrimSpace(string(key))}
+	model, file := startSourceModel(t, *fillsTokens), changeSampleFile{TokenKey: strings.TrimSpace(string(key)), HasFullTokens: *fillsTokens}
 	config, nodes := model.formatConfig(t, nil), &sampleFile{TokenKey: file.TokenKey}
 	gatewayConfig, _ := startGatewayOf(t, *sampledBinary, config)
 	urls := []string{nodes.startEngine(t, *sampledBinary, string(config)), nodes.startEngine(t, *sampledBinary, string(gatewayConfig))}
@@ -158,7 +189,11 @@ func TestGenerateChangeSamples(t *testing.T) {
 				t.Parallel()
 				drawn := &changeSampler{t: t, model: model, random: rand.New(rand.NewPCG(uint64(seed), 0)), isDelivered: map[string]bool{}}
 				drawn.WalkName, drawn.UsesGateway, drawn.walk.url = fmt.Sprintf("w%05d", seed), seed%2 == 1, urls[seed%2]
-				search, sources := drawn.drawSearch()
+				draw := drawn.drawSearch
+				if *fillsTokens {
+					draw = drawn.drawFullSearch
+				}
+				search, sources := draw()
 				drawn.Order = search.Order
 				if err := drawn.drawToken(search); err != nil {
 					t.Skipf("the release refuses the search: %v", err)

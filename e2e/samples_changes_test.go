@@ -24,8 +24,10 @@ import (
 var changeSamplesPattern = flag.String("samples.changes", "testdata/changes/*.yaml", "the files with the samples of changing sources")
 
 type changeSampleFile struct {
-	TokenKey string         `yaml:"token_key"`
-	Samples  []changeSample `yaml:"samples"`
+	TokenKey string `yaml:"token_key"`
+	// HasFullTokens is true if each search is as large as the release accepts.
+	HasFullTokens bool           `yaml:"has_full_tokens,omitempty"`
+	Samples       []changeSample `yaml:"samples"`
 }
 
 // changeSample is a token, and the rows with which the release has continued it in Epoch.
@@ -69,7 +71,7 @@ type changedWalk struct {
 
 // fetchPage returns the page of request, after the remedy that a refusal names.
 func (w *changedWalk) fetchPage(t *testing.T, request api.SearchRequest) (*api.Page, error) {
-	for range modelSourceCount {
+	for range largeModel.sourceCount {
 		reply := postJSON(t, w.url+"/v1/search", request)
 		if reply.status == http.StatusOK {
 			return new(reply.decodePage(t)), nil
@@ -183,7 +185,10 @@ func TestSamplesOfChangingSourcesLoseNoRowAndMarkRepeats(t *testing.T) {
 			t.Parallel()
 			var file changeSampleFile
 			require.NoError(t, yaml.Unmarshal([]byte(readText(t, path)), &file))
-			model := startSourceModel(t)
+			if file.HasFullTokens && testing.Short() {
+				t.Skip("the searches have hundreds of sources")
+			}
+			model := startSourceModel(t, file.HasFullTokens)
 			urlsByRoute := map[bool]map[string]string{false: file.startNodes(t, model, false), true: file.startNodes(t, model, true)}
 			for _, sample := range file.Samples {
 				t.Run(fmt.Sprintf("%s,%s,%s,gateway=%t", sample.WalkName, sample.Kind, sample.Order, sample.UsesGateway), func(t *testing.T) {

@@ -19,11 +19,14 @@ import (
 
 // The samples of changing sources depend on the rows and the cursors of this model, so neither may change.
 
-const (
-	modelSourceCount = 120
-	// modelEpochCount is the number of versions of each source.
-	modelEpochCount = 3
-)
+// modelEpochCount is the number of versions of each source.
+const modelEpochCount = 3
+
+// modelSize is the number of sources, and a bound on the rows that each has beyond 20.
+type modelSize struct{ sourceCount, extraRowCount int }
+
+// largeModel has more sources than any token of an earlier release holds.
+var usualModel, largeModel = modelSize{120, 130}, modelSize{400, 30}
 
 var modelStartTime = time.Date(2024, time.March, 1, 0, 0, 0, 0, time.UTC)
 
@@ -47,7 +50,7 @@ type modelSource struct {
 	rows                                      []modelRow
 }
 
-func newModelSource(index int) *modelSource {
+func newModelSource(index int, size modelSize) *modelSource {
 	random := rand.New(rand.NewPCG(uint64(index), 39))
 	choose := func(values ...string) string { return values[random.IntN(len(values))] }
 	created := &modelSource{
@@ -61,7 +64,7 @@ func newModelSource(index int) *modelSource {
 		created.untimedRows = choose("none", "first")
 	}
 	secondCount, matchShare := []int{4, 40, 4000}[random.IntN(3)], []float64{0.05, 0.3, 0.9}[random.IntN(3)]
-	for id := range 20 + random.IntN(130) {
+	for id := range 20 + random.IntN(size.extraRowCount) {
 		row := modelRow{id: id, second: random.IntN(secondCount) * 4000 / secondCount, rank: random.IntN(1000), endEpoch: modelEpochCount}
 		row.lacksTime, row.isMatch = created.untimedRows != "none" && random.IntN(6) == 0, random.Float64() < matchShare
 		switch epoch := 1 + random.IntN(modelEpochCount-1); random.IntN(25) {
@@ -238,10 +241,14 @@ type sourceModel struct {
 	epochByWalkName sync.Map
 }
 
-func startSourceModel(t *testing.T) *sourceModel {
+func startSourceModel(t *testing.T, isLarge bool) *sourceModel {
+	size := usualModel
+	if isLarge {
+		size = largeModel
+	}
 	model, routes := &sourceModel{}, http.NewServeMux()
-	for index := range modelSourceCount {
-		served := newModelSource(index)
+	for index := range size.sourceCount {
+		served := newModelSource(index, size)
 		model.sources = append(model.sources, served)
 		routes.HandleFunc("POST /"+served.name+"/search", func(writer http.ResponseWriter, httpRequest *http.Request) {
 			var request modelRequest
@@ -253,7 +260,9 @@ func startSourceModel(t *testing.T) *sourceModel {
 			served.serveSearch(writer, &request, epoch.(int))
 		})
 	}
-	server := httptest.NewServer(routes)
+	server := httptest.NewUnstartedServer(routes)
+	server.Config.IdleTimeout = time.Second // Several nodes keep connections for each source.
+	server.Start()
 	t.Cleanup(server.Close)
 	model.url = server.URL
 	return model
@@ -265,7 +274,7 @@ func (m *sourceModel) formatConfig(t *testing.T, edit func(*modelSource, map[str
 	for _, served := range m.sources {
 		entry := map[string]any{
 			"name": served.name, "type": "native", "url": m.url + "/" + served.name, "sortable": true, "warm_connections": 0,
-			"max_page_size": served.maxPageSize, "max_cursor_bytes": 8,
+			"max_page_size": served.maxPageSize, "max_cursor_bytes": 8, "max_connections": 2,
 			"cursor_type": cmp.Or(map[string]string{"offset": "offset", "keyset": "keyset"}[served.cursorType], "opaque"),
 			"fields": map[string]map[string]string{
 				"walk": {"type": "keyword", "pushdown": "exact"}, "tag": {"type": "keyword"}, "time": {"type": "time", "pushdown": served.timePushdown},

@@ -136,7 +136,7 @@ func (l *anchorLocator) findAnchor() int {
 		if l.precedesSuccessor(index+1) || index > 0 && l.predecessor.matches(&l.rows[index-1]) {
 			width += shortHashWidth
 		}
-		if max(shift, -shift) <= 1<<(width-hashMargin) {
+		if width >= hashMargin && max(shift, -shift) <= 1<<(width-hashMargin) {
 			return index
 		}
 	}

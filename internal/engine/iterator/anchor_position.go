@@ -53,7 +53,7 @@ type rowHash struct {
 	width uint8
 }
 
-const shortHashWidth, fullHashWidth = 16, 32
+const coarseHashWidth, shortHashWidth, fullHashWidth = 12, 16, 32
 
 func newRowHash(hash uint64, width int) rowHash {
 	width = min(width, fullHashWidth)
@@ -116,6 +116,9 @@ func (p *anchorPosition) encode() string {
 	var buffer [64]byte
 	encoded := binary.AppendUvarint(append(buffer[:0], byte(KindKeyless)), uint64(p.rowCount))
 	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(p.anchor.bits))
+	if p.anchor.width == coarseHashWidth {
+		encoded[0] = byte(kindCoarseKeyless)
+	}
 	addField := func(flag byte, isSet bool, value uint32, byteCount int) {
 		if isSet {
 			encoded[0] |= flag
@@ -158,6 +161,9 @@ func decodeAnchorPosition(stored *Continuation) (decoded anchorPosition, _ error
 	flags, anchor := stored.Position[0], cutField(true, 2)
 	if decoded.rowCount, decoded.marksRows = rowCount, flags&anchorMarksRows != 0; rowCount > 0 {
 		decoded.anchor = rowHash{bits: anchor, width: shortHashWidth}
+		if Kind(flags&kindMask) == kindCoarseKeyless {
+			decoded.anchor = newRowHash(uint64(anchor), coarseHashWidth)
+		}
 	}
 	decoded.content = uint16(cutField(flags&anchorHasContent != 0, 1))
 	decoded.keptTrends = trends(cutField(flags&anchorHasTrends != 0, 1)) & allTrends
@@ -268,7 +274,7 @@ func (c Continuation) LimitHistory(maxLength int) Continuation {
 // unknown is zero.
 type KeylessState struct {
 	// RowCount is the number of rows up to the anchor, and AnchorHash holds the low AnchorWidth bits of its hash: a
-	// multiple of 4, and at least 16. LastID is its id.
+	// multiple of 4, and at least 12. LastID is its id.
 	RowCount    int64
 	AnchorHash  uint64
 	AnchorWidth int
@@ -294,7 +300,7 @@ func (s *KeylessState) NewContinuation() Continuation {
 	convertShort := func(bits uint16) rowHash { return newRowHash(uint64(bits), shortHashWidth*int(min(bits, 1))) }
 	converted := anchorPosition{marksRows: s.MarksRows, formerAnchor: newRowHash(s.FormerAnchorHash, s.FormerAnchorWidth/4*4)}
 	if s.RowCount > 0 {
-		converted.rowCount, converted.anchor = s.RowCount, newRowHash(s.AnchorHash, max(s.AnchorWidth/4*4, shortHashWidth))
+		converted.rowCount, converted.anchor = s.RowCount, newRowHash(s.AnchorHash, max(s.AnchorWidth/4*4, coarseHashWidth))
 		converted.lastID, converted.content, converted.keptTrends = s.LastID, s.ContentHash&0xff, trends(s.KeptTrends)&allTrends
 		converted.successor, converted.predecessor = convertShort(s.Successor), convertShort(s.Predecessor)
 		converted.firstRow, converted.maxRank = convertShort(s.FirstRow), s.MaxRank

@@ -30,6 +30,8 @@ const (
 	KindGatewayCursor
 	// KindMixed is KindKeyed beside rows without a key, in a stream that is read by cursors alone.
 	KindMixed
+	// kindCoarseKeyless is KindKeyless with an anchor of coarseHashWidth bits, which only a converted position has.
+	kindCoarseKeyless
 )
 
 // kindMask selects the Kind in the first byte of a Position. The other bits belong to that kind.
@@ -40,7 +42,10 @@ func (c *Continuation) GetKind() Kind {
 	if c.Position == "" {
 		return 0
 	}
-	return Kind(c.Position[0] & kindMask)
+	if kind := Kind(c.Position[0] & kindMask); kind != kindCoarseKeyless {
+		return kind
+	}
+	return KindKeyless
 }
 
 // Detail says how much of a Continuation a token has space for. Less detail costs requests or marks, and never a row.

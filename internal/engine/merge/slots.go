@@ -12,7 +12,7 @@ const maxOpeningRows = 100
 // getOpeningRows returns how many rows the source at index may consume while the token has no slot for its cursor.
 func (p *Plan) getOpeningRows(index int) int64 {
 	planned := p.Sources[index]
-	if p.HasWindow {
+	if p.HasWindow || planned.WaitsForSlot {
 		return 0
 	}
 	if planned.IsFiltered {

@@ -41,6 +41,8 @@ type Source struct {
 	// DefersUntimedRows makes the rows without a time that follow one with a time end a time order, although the source
 	// has not declared them as a segment. Only a converted walk has it, which keeps its order that way.
 	DefersUntimedRows bool
+	// WaitsForSlot gives the source no turn without a slot, since its continuations may not fit without one.
+	WaitsForSlot bool
 	// CanExpire is true if a stored cursor may have to be sought again.
 	CanExpire bool
 	// HasTightQuota is true if the source declares so few requests a second that they matter more than round trips.

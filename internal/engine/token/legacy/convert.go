@@ -23,8 +23,9 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 			planned.Method.Class = iterator.ClassKeyset
 		}
 		isGateway := w.isGateway(index, capabilities)
-		if isGateway && w.Plan.SlotBudget == 0 { // The window has counted matches and progress markers, and now counts all rows.
+		if isGateway { // The window has counted matches and progress markers, and now counts all rows.
 			planned.Window = min(cmp.Or(w.gatewaySettings[index].markerPageSize, maxWindow), maxWindow)
+			planned.WaitsForSlot = w.Plan.SlotBudget > 0
 		}
 		if !state.HasRemainingRows() {
 			continue

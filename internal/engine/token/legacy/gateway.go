@@ -1,8 +1,6 @@
 package legacy
 
 import (
-	"slices"
-
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
@@ -54,7 +52,7 @@ func ConvertGatewayPosition(stored iterator.Continuation, upstream *Upstream) (G
 	case len(decoded.cursor) > 0:
 		return GatewayStart{}, errChanged
 	}
-	return upstream.restart(&decoded), nil
+	return upstream.restart(&decoded)
 }
 
 func (u *Upstream) isGateway() bool {
@@ -148,15 +146,12 @@ func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position,
 }
 
 // recountRows returns converted, the content of the cursor of stored, with the true count of its rows. A resume needs that
-// once a token has dropped the source's cursor.
+// once a token has dropped the source's cursor. The first release did not count the rows of a source with its own keyset
+// cursors, and later ones went on from zero.
 func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) (GatewayStart, error) {
 	definition := u.Define(converted.Method, converted.IsGuarded)
-	// The first release did not count the rows of a source with its own keyset cursors, and later ones went on from zero.
-	needsCount := definition.KeepsSourceOrder && definition.HasStableCursors() && !definition.HasKey
-	if definition.Class == iterator.ClassKeyset { // No release did. The source may yet lose its cursor only in its first turns.
-		needsCount = definition.IsFiltered && stored.tieCount <= maxMarkerWindow && !stored.hasKey
-	}
-	if !needsCount || converted.IsAtEnd || u.isGateway() {
+	hasOwnCursors := definition.HasStableCursors() && definition.Class != iterator.ClassKeyset
+	if !definition.KeepsSourceOrder || !hasOwnCursors || definition.HasKey || converted.IsAtEnd || u.isGateway() {
 		return converted, nil
 	}
 	recounted := converted
@@ -168,18 +163,23 @@ func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) 
 }
 
 // restart returns the point before the ties of stored, which it marks.
-func (u *Upstream) restart(stored *gatewayPosition) GatewayStart {
+func (u *Upstream) restart(stored *gatewayPosition) (GatewayStart, error) {
 	marked := position{key: stored.key, repeats: repeats{rowCount: maxCount, restartCount: 1}, marksInferredRows: u.mayInferKeys()}
 	if stored.hasKey {
-		return u.newStart(u.selectKeyedMethod(), marked.convertKeyed())
+		return u.newStart(u.selectKeyedMethod(), marked.convertKeyed()), nil
 	}
-	// Only a stream without keys can mark all its rows.
-	methods := plan.ListStoredMethods(u.Connector, u.Planned.Order)
-	method := methods[slices.IndexFunc(methods, func(method iterator.Method) bool {
-		return method.Class == iterator.ClassKeyset || method.Class == iterator.ClassUnordered
-	})]
-	return u.newStart(method, marked.convert(&method))
+	// Only a stream without keys can mark all its rows. In a time order, the format does not depend on the class.
+	isPinned := u.StreamFormat != 0 && u.Planned.Order == source.OrderSource
+	for _, method := range plan.ListStoredMethods(u.Connector, u.Planned.Order) {
+		if !method.HasKey && (!isPinned || method.Class == u.getPinnedClass()) {
+			return u.newStart(method, marked.convert(&method)), nil
+		}
+	}
+	return GatewayStart{}, source.Errorf(api.SourceChanged, "rows before the position have changed, and the token holds no key")
 }
+
+// getPinnedClass returns the class of the gateway's method, if StreamFormat is not zero.
+func (u *Upstream) getPinnedClass() iterator.Class { return iterator.Class(u.StreamFormat & 3) }
 
 // selectKeyedMethod returns the method that continues from the key of a position. In a time order, any source can.
 func (u *Upstream) selectKeyedMethod() iterator.Method {

@@ -12,9 +12,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// streamClassMask selects the class of the gateway's method in a source.StreamFormat.
-const streamClassMask = 3
-
 // markerCounter counts the rows of a gateway's stream under one assumption about its progress markers.
 type markerCounter struct {
 	// A row that does not match is a marker if the high half of its hash is a multiple of interval. With hashesIDs the id of
@@ -75,7 +72,7 @@ func (u *Upstream) listSearchMethods(stored *gatewayPosition) []iterator.Method 
 	}
 	methods := plan.ListStoredMethods(u.Connector, u.Planned.Order)
 	pinnedIndex := slices.IndexFunc(methods, func(method iterator.Method) bool {
-		return method.Class == iterator.Class(u.StreamFormat&streamClassMask)
+		return method.Class == u.getPinnedClass()
 	})
 	best, planned := methods[0], u.selectMethod(u.Planned)
 	switch {

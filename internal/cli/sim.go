@@ -28,7 +28,7 @@ func newSimCommand() *cobra.Command {
 // federationFlags selects the simulated sources.
 type federationFlags struct {
 	path, recordsPath, preset string
-	sourceCount int
+	sourceCount               int
 }
 
 func (f *federationFlags) register(command *cobra.Command, defaultPreset federation.Preset) {

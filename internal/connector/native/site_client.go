@@ -89,7 +89,7 @@ func (c *siteClient) Execute(ctx context.Context, request *site.Request, yield f
 			continue
 		}
 		if err := yield(frame); err != nil {
-			getSilenceError()
+			_ = getSilenceError() // This ends the watch.
 			return err
 		}
 	}

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// GatewayValuesPath and GatewayScopesPath are the endpoints that describe all sources of a gateway in one reply.
-	GatewayValuesPath, GatewayScopesPath = "_values", "_scopes"
+	// GatewayValuesPath is the endpoint that lists the values of a field in all sources of a gateway.
+	GatewayValuesPath = "_values"
+	// GatewayScopesPath is the endpoint that states their scopes.
+	GatewayScopesPath = "_scopes"
 	// maxSummaryBytes holds about 400,000 mailboxes.
 	maxSummaryBytes = 32 << 20
 	summaryTimeout  = 5 * time.Second

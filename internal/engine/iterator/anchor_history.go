@@ -4,17 +4,19 @@ import "strings"
 
 const (
 	fingerprintWidth = 4
-	// MaxHistoryLength is the number of fingerprints that a stream without any order keeps: two source pages of 1,000 rows.
+	// MaxHistoryLength is the number of fingerprints that a stream without any order keeps: two source pages of 1,000
+	// rows.
 	MaxHistoryLength = 2000
-	// trendHistoryLength serves a stream whose ids show every repeat, and which needs its history only to find an anchor.
+	// trendHistoryLength serves a stream whose ids show every repeat, and which needs its history only to find an
+	// anchor.
 	trendHistoryLength = 72
-	// historyRunLength is the run of fingerprints that justifies a search: it is in a full history by chance 1 time in 2
-	// million. A run of minComparedRows is there 1 time in 500.
+	// historyRunLength is the run of fingerprints that justifies a search: it is in a full history by chance 1 time in
+	// 2 million. A run of minComparedRows is there 1 time in 500.
 	historyRunLength, minComparedRows = 8, 5
 )
 
-// history holds a fingerprint of each recent row, oldest first. Any suffix of a history is a history, so a token keeps as
-// much as it has space for.
+// history holds a fingerprint of each recent row, oldest first. Any suffix of a history is a history, so a token keeps
+// as much as it has space for.
 type history string
 
 func newHistory(rows []ScannedRow) history { return history("").addRows(rows, len(rows)) }
@@ -43,8 +45,8 @@ func (h history) hasSameEnd(other history) bool {
 	return h.truncate(len(other)) == other.truncate(len(h))
 }
 
-// trends is a set of orders: the idOrders, timesRise and timesFall. A row that continues an order which all rows before it
-// have kept is not one of them. Tokens store these values.
+// trends is a set of orders: the idOrders, timesRise and timesFall. A row that continues an order which all rows before
+// it have kept is not one of them. Tokens store these values.
 type trends uint8
 
 const (

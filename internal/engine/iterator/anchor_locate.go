@@ -8,12 +8,12 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// In a stream without any order, insertions and deletions shift the anchor, and an edit can move it past other rows. To go
-// on from a moved anchor would skip or repeat those. So the position is accepted only in these cases:
+// In a stream without any order, insertions and deletions shift the anchor, and an edit can move it past other rows. To
+// go on from a moved anchor would skip or repeat those. So the position is accepted only in these cases:
 //
 //  1. The anchor is at its expected index, beside the rows that it was beside.
 //  2. It is unedited, and still precedes its successor.
-//  3. It is unedited and still follows its predecessors, it has not passed its successor, and no consumed row follows it.
+//  3. It is unedited, still follows its predecessors, and has passed neither its successor nor a consumed row.
 //  4. It is missing, and the successor directly follows the predecessors.
 //
 // If a search from the first row finds none of them, the page fails with source_changed.
@@ -25,8 +25,8 @@ const (
 	hashMargin = 14
 	// predecessorRunLength is the number of fingerprints that identify the rows before an anchor.
 	predecessorRunLength = 12
-	// followingRowCount is the number of rows after a doubtful anchor that are read, and maxShuffledRows the number that
-	// is compared with the consumed ones.
+	// followingRowCount is the number of rows after a doubtful anchor that are read, and maxShuffledRows the number
+	// that is compared with the consumed ones.
 	followingRowCount, maxShuffledRows = 6, 24
 )
 
@@ -44,14 +44,19 @@ func (p *anchorProof) locate(rows *window) (location, error) {
 		}
 	}
 	found, err := l.findCut()
-	if err == nil && found.outcome == outcomeFound && !p.contract.IsOrderedByID() && hasDuplicates(rows.rows[max(found.cut-1, 0):]) {
+	if err == nil && found.outcome == outcomeFound && !p.contract.IsOrderedByID() &&
+		hasDuplicates(rows.rows[max(found.cut-1, 0):]) {
 		return missed, newLeadBackError()
 	}
 	return found, err
 }
 
 func (p *anchorProof) newIDOrderError() error {
-	return source.Errorf(api.SourceCursorLoop, "row %d or one near it is out of the order that ordered_by declares", p.rowCount+1)
+	return source.Errorf(
+		api.SourceCursorLoop,
+		"row %d or one near it is out of the order that ordered_by declares",
+		p.rowCount+1,
+	)
 }
 
 func (l *anchorLocator) findCut() (location, error) {
@@ -120,7 +125,8 @@ func (l *anchorLocator) updateRowCount(cut int) {
 
 func (l *anchorLocator) getShift(cut int) int64 { return int64(cut) - l.expectedCut }
 
-// findAnchor returns the index of the anchor, or -1. A short hash counts only near the expected index, or beside known rows.
+// findAnchor returns the index of the anchor, or -1. A short hash counts only near the expected index, or beside known
+// rows.
 func (l *anchorLocator) findAnchor() int {
 	if cut := l.expectedCut; cut > 0 && cut <= int64(len(l.rows)) && l.anchor.matches(&l.rows[cut-1]) {
 		return int(cut) - 1
@@ -157,7 +163,8 @@ func (l *anchorLocator) hasOtherSuccessor(cut int) bool {
 	return l.successor.isKnown() && !l.precedesSuccessor(cut) && (cut < len(l.rows) || l.isLast)
 }
 
-// followsPredecessors reports whether the rows before index, up to maxCount of them, are those that preceded the anchor.
+// followsPredecessors reports whether the rows before index, up to maxCount of them, are those that preceded the
+// anchor.
 func (l *anchorLocator) followsPredecessors(index, maxCount int) bool {
 	if index > 0 && l.predecessor.isKnown() && !l.predecessor.matches(&l.rows[index-1]) {
 		return false
@@ -171,7 +178,8 @@ func (l *anchorLocator) lacksPredecessors(index, maxCount int) bool {
 	return index < min(knownCount, maxCount) && l.start != startOfSelection
 }
 
-// precedesPredecessor reports whether the predecessor closely follows cut, as if the source had reordered ties of its sort.
+// precedesPredecessor reports whether the predecessor closely follows cut, as if the source had reordered ties of its
+// sort.
 func (l *anchorLocator) precedesPredecessor(cut int) bool {
 	isBefore := cut > 1 && l.predecessor.matches(&l.rows[cut-2])
 	return !isBefore && l.predecessor.find(l.rows[cut:min(cut+followingRowCount, len(l.rows))]) >= 0
@@ -187,7 +195,8 @@ func (l *anchorLocator) precedesFirstRow(cut int) bool {
 func (l *anchorLocator) precedesConsumedRows(cut int) bool {
 	following := l.rows[cut:min(cut+maxShuffledRows, len(l.rows))]
 	return l.predecessor.find(following) >= 0 || l.precedesFirstRow(cut) ||
-		len(following) >= followingRowCount && l.history.truncate(trendHistoryLength).contains(newHistory(following[:followingRowCount]))
+		len(following) >= followingRowCount &&
+			l.history.truncate(trendHistoryLength).contains(newHistory(following[:followingRowCount]))
 }
 
 // needRows asks for further rows, and keeps those that lead up to cut.
@@ -216,7 +225,12 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 	case l.isEdited(index):
 		return missed, false
 	}
-	switch {
+	return l.locateByNeighbors(index)
+}
+
+// locateByNeighbors applies the cases 2 and 3 to the anchor at index, which is not known to be edited.
+func (l *anchorLocator) locateByNeighbors(index int) (_ location, isDecided bool) {
+	switch cut := index + 1; {
 	case l.precedesSuccessor(cut) && (l.precedesPredecessor(cut) || l.precedesFirstRow(cut)):
 		return missed, false
 	case l.precedesSuccessor(cut):
@@ -246,11 +260,8 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 	if isLate && !hasOtherSuccessor { // Without a successor, only the rows before a block show that it has moved.
 		comparedCount = trendHistoryLength - 1
 	}
-	// An anchor that has kept its index and its predecessor has passed no row. A faulty cursor may have given the successor.
-	isInPlace := l.getShift(cut) == 0 && l.predecessor.isKnown()
-	hasPassedSuccessor := !isInPlace && (l.hasPassedSuccessor || l.isSuccessorAmong(l.rows[:index], l.expectedCut))
 	switch {
-	case hasPassedSuccessor, !l.followsPredecessors(index, comparedCount), l.precedesConsumedRows(cut):
+	case l.mayHavePassedRows(index), !l.followsPredecessors(index, comparedCount), l.precedesConsumedRows(cut):
 		return missed, false
 	case l.isWholeSearch:
 	case l.lacksPredecessors(index, comparedCount), isLate && hasOtherSuccessor && l.start != startOfSelection:
@@ -259,9 +270,19 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 	return l.locateShiftedAnchor(cut)
 }
 
-// locateShiftedAnchor accepts the anchor before cut, unless it has moved by more rows than the stream has otherwise. A bulk
-// edit can move the consumed rows to the end together with the successor. The replies then equal those after an insertion
-// into a shorter stream, so the explanation that changes fewer rows decides.
+// mayHavePassedRows reports whether the anchor at index follows its successor, or may have moved to the head.
+func (l *anchorLocator) mayHavePassedRows(index int) bool {
+	shift := l.getShift(index + 1)
+	if shift == 0 && l.predecessor.isKnown() { // A faulty cursor may have given the successor.
+		return false
+	}
+	isAtHead := shift < 0 && l.start == startOfSelection && index < min(len(l.history)-1, minComparedRows)
+	return isAtHead && l.content == 0 || l.hasPassedSuccessor || l.isSuccessorAmong(l.rows[:index], l.expectedCut)
+}
+
+// locateShiftedAnchor accepts the anchor before cut, unless it has moved by more rows than the stream has otherwise. A
+// bulk edit can move the consumed rows to the end together with the successor. The replies then equal those after an
+// insertion into a shorter stream, so the explanation that changes fewer rows decides.
 func (l *anchorLocator) locateShiftedAnchor(cut int) (_ location, isDecided bool) {
 	maxFollowingCount := min(l.getShift(cut)-l.rowCount, l.contract.getNearbyRows())
 	switch {
@@ -274,8 +295,8 @@ func (l *anchorLocator) locateShiftedAnchor(cut int) (_ location, isDecided bool
 }
 
 // hasOrderOfInsertions reports whether the rows before cut keep an order that shows an insertion. A stream whose ids or
-// times fall has its arrivals and its edited rows at the head. A rising order counts only if it includes a row before the
-// consumed ones.
+// times fall has its arrivals and its edited rows at the head. A rising order counts only if it includes a row before
+// the consumed ones.
 func (l *anchorLocator) hasOrderOfInsertions(cut int) bool {
 	tested := allTrends
 	if int64(cut) <= l.rowCount {
@@ -300,7 +321,8 @@ func (l *anchorLocator) locateBySuccessor() (_ location, isDecided bool) {
 	if shift == 0 && !l.isSearch && cut >= 0 {
 		l.wasReached = !l.contract.IsAddressable()
 	}
-	// Rows that lie further on may have been edited one by one. An anchor that has moved before them explains one index.
+	// Rows that lie further on may have been edited one by one. An anchor that has moved before them explains one
+	// index.
 	var maxShift int64
 	if index := l.anchor.find(l.rows); index < cut && (index >= 0 || l.hasRejectedAnchor) {
 		maxShift = 1
@@ -313,13 +335,17 @@ func (l *anchorLocator) locateBySuccessor() (_ location, isDecided bool) {
 	case cut == 0, l.precedesFirstRow(cut):
 		return missed, false
 	}
-	l.formerAnchor, l.history, l.predecessor = l.anchor, l.history[:max(len(l.history)-1, 0)], rowHash{}
+	return l.acceptPredecessor(cut), true
+}
+
+// acceptPredecessor makes the row before cut the anchor, in place of one that is missing.
+func (l *anchorLocator) acceptPredecessor(cut int) location {
+	l.formerAnchor, l.history = l.anchor, l.history[:max(len(l.history)-1, 0)]
 	found := l.accept(cut)
-	l.predecessor, found.hasAnchor = rowHash{}, false
-	if cut > 1 {
-		l.predecessor = newRowHash(l.rows[cut-2].Hash, shortHashWidth)
+	if found.hasAnchor = false; cut == 1 {
+		l.predecessor = rowHash{}
 	}
-	return found, true
+	return found
 }
 
 // continueSearch handles a window without the position. hasAnchor is true if it holds an anchor that was rejected.
@@ -345,8 +371,11 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 		l.anchorPosition = anchorPosition{marksRows: true}
 		return location{outcome: outcomeMissed, firstEvidence: len(l.rows)}, nil
 	}
-	return missed, source.Errorf(api.SourceChanged,
-		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by", l.rowCount)
+	return missed, source.Errorf(
+		api.SourceChanged,
+		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by",
+		l.rowCount,
+	)
 }
 
 // accept returns the location after the row before cut, and replaces what the position knows of the rows around it.

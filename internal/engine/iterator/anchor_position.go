@@ -283,10 +283,11 @@ type KeylessState struct {
 	ContentHash uint16
 	// Successor, Predecessor and FirstRow hold the low 16 bits of the hashes of those rows.
 	Successor, Predecessor, FirstRow uint16
-	// KeptTrends has a bit for each order that the rows have kept. From the lowest: ids rise by value and bytewise, they
-	// fall in both ways, times rise, and times fall.
+	// KeptTrends has a bit for each order that the rows have kept. From the lowest: ids rise by value and bytewise,
+	// they fall in both ways, times rise, and times fall.
 	KeptTrends uint8
-	// MaxRank is the greatest rank of the epoch, and History has bits 32 to 35 of the hash of each recent row in a byte.
+	// MaxRank is the greatest rank of the epoch, and History has bits 32 to 35 of the hash of each recent row in a
+	// byte.
 	MaxRank uint32
 	History string
 	// MarksRows marks all later rows. FormerAnchorHash, with FormerAnchorWidth bits, is marked wherever it comes.
@@ -298,10 +299,14 @@ type KeylessState struct {
 // NewContinuation returns the continuation of s, which has no Hint.
 func (s *KeylessState) NewContinuation() Continuation {
 	convertShort := func(bits uint16) rowHash { return newRowHash(uint64(bits), shortHashWidth*int(min(bits, 1))) }
-	converted := anchorPosition{marksRows: s.MarksRows, formerAnchor: newRowHash(s.FormerAnchorHash, s.FormerAnchorWidth/4*4)}
+	converted := anchorPosition{
+		marksRows:    s.MarksRows,
+		formerAnchor: newRowHash(s.FormerAnchorHash, s.FormerAnchorWidth/4*4),
+	}
 	if s.RowCount > 0 {
-		converted.rowCount, converted.anchor = s.RowCount, newRowHash(s.AnchorHash, max(s.AnchorWidth/4*4, coarseHashWidth))
-		converted.lastID, converted.content, converted.keptTrends = s.LastID, s.ContentHash&0xff, trends(s.KeptTrends)&allTrends
+		converted.rowCount, converted.lastID, converted.content = s.RowCount, s.LastID, s.ContentHash&0xff
+		converted.anchor = newRowHash(s.AnchorHash, max(s.AnchorWidth/4*4, coarseHashWidth))
+		converted.keptTrends = trends(s.KeptTrends) & allTrends
 		converted.successor, converted.predecessor = convertShort(s.Successor), convertShort(s.Predecessor)
 		converted.firstRow, converted.maxRank = convertShort(s.FirstRow), s.MaxRank
 		converted.history = history(s.History).truncate(MaxHistoryLength)
@@ -314,7 +319,8 @@ type CursorState struct {
 	// StartKey, EndKey and SelectsNullKeys are those of the Read that Cursor belongs to.
 	StartKey, EndKey Key
 	SelectsNullKeys  bool
-	// Cursor lies Skip rows before the position. In an addressable stream it is not Valid, and Skip counts all those rows.
+	// Cursor lies Skip rows before the position. In an addressable stream it is not Valid, and Skip counts all those
+	// rows.
 	Cursor source.Cursor
 	Skip   int64
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// anchorProof is the proof of a stream without a key. If ids order the stream, the id of the anchor is compared with each
-// row. Any other stream has no proof, and every page lists it as unverified: see anchor_locate.go.
+// anchorProof is the proof of a stream without a key. If ids order the stream, the id of the anchor is compared with
+// each row. Any other stream has no proof, and every page lists it as unverified: see anchor_locate.go.
 type anchorProof struct {
 	anchorPosition
 	contract *Contract
@@ -87,7 +87,8 @@ func (p *anchorProof) getDeclaredTrends() trends {
 	if p.contract.Ordering.IsDescending {
 		declared = trends(idsFall | idBytesFall)
 	}
-	if kept := declared & p.keptTrends; kept != 0 { // A stream that breaks them all is refused, so a token has dropped them.
+	// A stream that breaks them all is refused, so if none is left, a token has dropped them.
+	if kept := declared & p.keptTrends; kept != 0 {
 		return kept
 	}
 	return declared
@@ -196,7 +197,10 @@ func (p *anchorProof) updateDetectors(rows []ScannedRow) {
 	}
 	for index := range rows {
 		if addRank(&p.maxRank, p.rowCount+int64(index), rows[index].Hash) && p.marksRows {
-			p.formerAnchor = newRowHash(rows[index].Hash, fullHashWidth) // A third occurrence of this row counts as a cycle.
+			p.formerAnchor = newRowHash(
+				rows[index].Hash,
+				fullHashWidth,
+			) // A third occurrence of this row counts as a cycle.
 		}
 	}
 	p.history = p.history.addRows(rows, MaxHistoryLength)
@@ -217,8 +221,8 @@ func (p *anchorProof) compareTrends(row *ScannedRow) (tested, kept trends) {
 const firstEpochLength = 32
 
 // addRank records the row with hash, which follows rowCount others, and reports whether it repeats the row with the
-// greatest rank of its epoch. An epoch ends when the count reaches a power of two. A cycle repeats its greatest rank, so
-// it is found in the first epoch that holds it twice. See journal/decisions/loop-guards.md.
+// greatest rank of its epoch. An epoch ends when the count reaches a power of two. A cycle repeats its greatest rank,
+// so it is found in the first epoch that holds it twice. See journal/decisions/loop-guards.md.
 func addRank(maxRank *uint32, rowCount int64, hash uint64) (isRepeat bool) {
 	if rowCount >= firstEpochLength && rowCount&(rowCount-1) == 0 {
 		*maxRank = 0
@@ -270,9 +274,10 @@ func (p *anchorProof) rateJoin(rows []ScannedRow, isLast bool) joinRating {
 	tested, kept := p.compareTrends(first)
 	isCovered := int64(len(p.history)) >= p.rowCount
 	switch {
-	case p.candidate.matches(first) && p.verdict != candidateUnchecked:
-		return [...]joinRating{candidateIsNew: joinIsNew, candidateRepeats: joinRepeats}[min(p.verdict, candidateRepeats)]
-	case kept&idTrends != 0, kept != 0 && first.Key != p.lastKey:
+	case p.candidate.matches(first) && p.verdict == candidateRepeats:
+		return joinRepeats
+	case p.candidate.matches(first) && p.verdict == candidateIsNew,
+		kept&idTrends != 0, kept != 0 && first.Key != p.lastKey:
 		return joinIsNew
 	case !isCovered && (tested != kept || p.firstRow.matches(first)):
 		return joinIsSuspect

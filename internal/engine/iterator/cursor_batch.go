@@ -108,7 +108,10 @@ func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start in
 		row := &batch.UnreadRows[index]
 		row.MayRepeat = row.MayRepeat || repeats != nil && repeats[row.Index]
 	}
-	if last := len(batch.Rows) - 1; last > 0 && r.usesKeys() && batch.Rows[0].Key.HasValue() && batch.Rows[last].Key.HasValue() {
+	if last := len(
+		batch.Rows,
+	) - 1; last > 0 && r.usesKeys() && batch.Rows[0].Key.HasValue() &&
+		batch.Rows[last].Key.HasValue() {
 		batch.Spacing = max(float64(batch.Rows[last].Key.Major-batch.Rows[0].Key.Major)/float64(last), 1)
 	}
 	return batch
@@ -117,8 +120,8 @@ func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start in
 // usesKeys reports whether a key orders the stream.
 func (r *cursorReader) usesKeys() bool { return r.contract.HasKey || r.contract.isTimeOrder() }
 
-// assignKeys returns rows with keys that never decrease, and sets lowerBound to the last. A row without a key takes that
-// of the row before it.
+// assignKeys returns rows with keys that never decrease, and sets lowerBound to the last. A row without a key takes
+// that of the row before it.
 func (r *cursorReader) assignKeys(rows, earlier []ScannedRow) []ScannedRow {
 	if !r.usesKeys() || len(rows) == 0 {
 		return rows

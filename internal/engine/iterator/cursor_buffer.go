@@ -45,7 +45,8 @@ func (b *rowBuffer) getHint(base cursorHint, rowCount int, overlap int64) cursor
 	return base
 }
 
-// dropBefore removes the first rowCount rows. A cursor follows them, unless they are all. A resumer may share the slices.
+// dropBefore removes the first rowCount rows. A cursor follows them, unless they are all. A resumer may share the
+// slices.
 func (b *rowBuffer) dropBefore(rowCount int) {
 	if rowCount == len(b.rows) {
 		*b = rowBuffer{}
@@ -95,7 +96,10 @@ func (r *cursorReader) restoreBuffer(first *pendingRead, then func() (*Batch, er
 	hint := &r.hint
 	return r.readRows(first, int(hint.nextOffset), func(rows []ScannedRow) (*Batch, error) {
 		if int64(len(rows)) >= hint.nextOffset && int64(len(first.reply.Rows)) <= hint.nextOffset {
-			r.buffer = rowBuffer{rows: rows[:hint.nextOffset], cursors: []bufferCursor{{cursor: hint.cursor, index: hint.index, read: first}}}
+			r.buffer = rowBuffer{
+				rows:    rows[:hint.nextOffset],
+				cursors: []bufferCursor{{cursor: hint.cursor, index: hint.index, read: first}},
+			}
 		}
 		return then()
 	})
@@ -122,8 +126,8 @@ func (r *cursorReader) hasDirectCursor() bool {
 	return r.contract.HasStableCursors() && r.hint.cursor.Valid && r.hint.skip == 0 && r.hint.stage == stageNone
 }
 
-// appendReply extends the buffer by the reply of read, and locates the position. Rows that arrive before an offset bring
-// passed rows back, as does a cursor that leads back.
+// appendReply extends the buffer by the reply of read, and locates the position. Rows that arrive before an offset
+// bring passed rows back, as does a cursor that leads back.
 func (r *cursorReader) appendReply(read *pendingRead) (*Batch, error) {
 	rows, later := r.buffer.rows, read.reply.Rows
 	if len(rows) == 0 || len(later) == 0 {
@@ -145,7 +149,10 @@ func (r *cursorReader) joinReply(read *pendingRead, rowCount int) (*Batch, error
 	added := bufferCursor{cursor: read.Cursor, offset: rowCount, index: r.contract.getRowIndex(read.Cursor), read: read}
 	if rowCount < len(buffer.rows) {
 		buffer.overlapEnd = rowCount
-		buffer.cursors = slices.DeleteFunc(slices.Clone(buffer.cursors), func(kept bufferCursor) bool { return kept.offset >= rowCount })
+		buffer.cursors = slices.DeleteFunc(
+			slices.Clone(buffer.cursors),
+			func(kept bufferCursor) bool { return kept.offset >= rowCount },
+		)
 	}
 	if len(buffer.cursors) == 0 && read.Cursor != hint.cursor {
 		buffer.cursors = []bufferCursor{{cursor: hint.cursor, index: hint.index}}
@@ -203,14 +210,16 @@ func (r *cursorReader) passRowsBefore(index int) bool {
 // skipEmptyReply goes on after reply, which has a cursor and no row.
 func (r *cursorReader) skipEmptyReply(reply *Reply) (*Batch, error) {
 	hint := &r.hint
-	// Only the absence of a cursor shows the start of a selection, so a hint keeps that, unless the new cursor is exact.
+	// Only the absence of a cursor shows the start of a selection, so a hint keeps that, unless the new cursor is
+	// exact.
 	isExact := r.contract.HasStableCursors() && hint.skip == 0 && hint.stage == stageNone && r.isAtSelectionStart()
 	if hint.nextOffset == 0 && (hint.cursor.Valid || isExact) {
 		hint.cursor, hint.index = reply.NextCursor, r.contract.getRowIndex(reply.NextCursor)
 		hint.next, hint.skipsEmptyReplies = source.Cursor{}, false
 	} else {
 		hint.next, hint.skipsEmptyReplies = reply.NextCursor, true
-		if r.attempts.emptyReplyCount++; r.attempts.emptyReplyCount >= maxEmptyRepliesInBuffer && len(r.buffer.rows) > 0 {
+		if r.attempts.emptyReplyCount++; r.attempts.emptyReplyCount >= maxEmptyRepliesInBuffer &&
+			len(r.buffer.rows) > 0 {
 			r.passRowsBefore(len(r.buffer.rows) - int(r.proof.countOverlapRows()))
 		}
 	}

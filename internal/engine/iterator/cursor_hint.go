@@ -139,11 +139,6 @@ func encodeContinuation(contract *Contract, position proof, hint cursorHint) (en
 	return encoded
 }
 
-// encodeHint returns the Continuation.Hint of position.
-func encodeHint(contract *Contract, position proof, hint cursorHint) string {
-	return encodeContinuation(contract, position, hint).Hint
-}
-
 // newStoredHint returns hint without what a resume derives from position, or nil if that is everything.
 func newStoredHint(contract *Contract, position proof, hint cursorHint) *storedHint {
 	stored, implied := &storedHint{cursorHint: hint}, getDefaultHint(position, -1)
@@ -164,7 +159,8 @@ func newStoredHint(contract *Contract, position proof, hint cursorHint) *storedH
 	if !stored.cursor.Valid && !stored.next.Valid {
 		stored.from.endKey = FirstKey
 	}
-	if stored.isSkipImplied = stored.cursorHint == implied; stored.isSkipImplied && hint.estimates == (cursorEstimates{}) {
+	if stored.isSkipImplied = stored.cursorHint == implied; stored.isSkipImplied &&
+		hint.estimates == (cursorEstimates{}) {
 		return nil
 	}
 	if hint.stage != stageNone {
@@ -176,15 +172,15 @@ func newStoredHint(contract *Contract, position proof, hint cursorHint) *storedH
 }
 
 // decodeHint returns the hint of start, and gives position the state of its search. A damaged hint counts as none.
-func decodeHint(contract *Contract, position proof, start Start) (cursorHint, error) { //nolint:unparam // As above.
+func decodeHint(contract *Contract, position proof, start Start) cursorHint {
 	implied := getDefaultHint(position, start.RowCount)
 	stored := decodeStoredHint(start.Continuation.Hint, start.Continuation.Key)
 	if stored == nil {
-		return implied, nil
+		return implied
 	}
 	if stored.isSkipImplied {
 		implied.estimates = stored.estimates
-		return implied, nil
+		return implied
 	}
 	if stored.stage != stageNone {
 		position.codeSearch(&bitstream.Codec{Reader: bitstream.NewReader(stored.search)})
@@ -192,7 +188,7 @@ func decodeHint(contract *Contract, position proof, start Start) (cursorHint, er
 	if contract.IsAddressable() {
 		stored.moveTo(contract, stored.index)
 	}
-	return stored.cursorHint, nil
+	return stored.cursorHint
 }
 
 // shortenHint returns the Hint of c with at most detail. What is left after DetailHinted is the progress of a search.

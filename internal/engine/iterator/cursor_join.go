@@ -7,14 +7,15 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// Fixed pages and short replies share no row. If rows are deleted between two such requests, an offset skips as many, and
-// an opaque cursor may hide an offset. Only the earlier reply shows that, when it is read again after the later one.
+// Fixed pages and short replies share no row. If rows are deleted between two such requests, an offset skips as many,
+// and an opaque cursor may hide an offset. Only the earlier reply shows that, when it is read again after the later
+// one.
 
 const (
 	// maxRereadReplies bounds the requests of one second read.
 	maxRereadReplies = 1024
-	// cutRereadCount is the number of further reads of two replies that meet at the position, if no reply holds the rows
-	// of both. Each takes two more opposite shifts to hide a row.
+	// cutRereadCount is the number of further reads of two replies that meet at the position, if no reply holds the
+	// rows of both. Each takes two more opposite shifts to hide a row.
 	cutRereadCount = 3
 )
 
@@ -23,7 +24,11 @@ type onVerdict func(isPassed bool) (*Batch, error)
 
 // readRows continues with at least rowCount rows from the reply of first on, or with as many as follow each other. It
 // keeps to the limit of first, on which the length of a short reply can depend.
-func (r *cursorReader) readRows(first *pendingRead, rowCount int, then func([]ScannedRow) (*Batch, error)) (*Batch, error) {
+func (r *cursorReader) readRows(
+	first *pendingRead,
+	rowCount int,
+	then func([]ScannedRow) (*Batch, error),
+) (*Batch, error) {
 	var rows []ScannedRow
 	var onReply func(*Reply) (*Batch, error)
 	replyCount := 0
@@ -61,22 +66,19 @@ func startsWithSet(rows, expected []ScannedRow) bool {
 	return difference == 0
 }
 
-// canOverlapReplies reports whether the limit decides where a reply ends, and a shared row is what verifies the next one.
+// canOverlapReplies reports whether the limit decides where a reply ends, and a shared row is what verifies the next
+// one.
 func (r *cursorReader) canOverlapReplies() bool {
 	return !r.contract.Capabilities.FixedPageSize && r.getMaxLimit() > 1 && !r.contract.HasStableCursors()
 }
 
-// overlapNextReply replaces a request whose reply would share no row with the buffer, if the source allows. It obtains a
-// cursor before the last consumed rows, or else repeats a short reply with a greater limit. It reports whether it has
+// overlapNextReply replaces a request whose reply would share no row with the buffer, if the source allows. It obtains
+// a cursor before the last consumed rows, or else repeats a short reply with a greater limit. It reports whether it has
 // planned a read.
 func (r *cursorReader) overlapNextReply() bool {
 	hint, attempts := &r.hint, &r.attempts
 	passedCount := hint.skip - r.proof.countOverlapRows()
-	sharesNoRow := hint.next.Valid && hint.nextOffset > passedCount && hint.nextOffset <= hint.skip
-	isOverlapProof := r.proof.hasStableOrder() || r.proof.countOverlapRows() > 1
-	mayUndoProgress := attempts.overlappedSkip > 0 && hint.skip >= attempts.overlappedSkip ||
-		attempts.hasStoredSearch || hint.isStalled()
-	if !sharesNoRow || !isOverlapProof || mayUndoProgress || !r.canOverlapReplies() || passedCount <= 0 && !r.canLengthenReply() {
+	if !r.needsOverlap(passedCount) || passedCount <= 0 && !r.canLengthenReply() {
 		return false
 	}
 	earlier := r.buffer.rows
@@ -87,19 +89,33 @@ func (r *cursorReader) overlapNextReply() bool {
 		r.startRead()
 		return true
 	}
-	_, _ = r.await(r.newRead(hint.cursor, max(passedCount-hint.estimates.earlyMargin, (passedCount+1)/2)), func(passed *Reply) (*Batch, error) {
-		rowCount := int64(len(passed.Rows))
-		if len(earlier) > 0 && rowCount > 0 {
-			rowCount = int64(findHash(earlier, hashReply(passed)) + 1)
-		}
-		if isShifted := rowCount > passedCount || rowCount == 0 && len(passed.Rows) > 0; isShifted {
-			r.widenEarlyMargin()
-		} else if passed.NextCursor.Valid {
-			hint.cursor, hint.skip = passed.NextCursor, hint.skip-rowCount
-		}
-		return restart()
-	})
+	_, _ = r.await(
+		r.newRead(hint.cursor, max(passedCount-hint.estimates.earlyMargin, (passedCount+1)/2)),
+		func(passed *Reply) (*Batch, error) {
+			rowCount := int64(len(passed.Rows))
+			if len(earlier) > 0 && rowCount > 0 {
+				rowCount = int64(findHash(earlier, hashReply(passed)) + 1)
+			}
+			if isShifted := rowCount > passedCount || rowCount == 0 && len(passed.Rows) > 0; isShifted {
+				r.widenEarlyMargin()
+			} else if passed.NextCursor.Valid {
+				hint.cursor, hint.skip = passed.NextCursor, hint.skip-rowCount
+			}
+			return restart()
+		},
+	)
 	return true
+}
+
+// needsOverlap reports whether the next reply would hold none of the consumed rows from passedCount on, and a request
+// that starts earlier can verify the position.
+func (r *cursorReader) needsOverlap(passedCount int64) bool {
+	hint, attempts := &r.hint, &r.attempts
+	sharesNoRow := hint.next.Valid && hint.nextOffset > passedCount && hint.nextOffset <= hint.skip
+	isOverlapProof := r.proof.hasStableOrder() || r.proof.countOverlapRows() > 1
+	mayUndoProgress := attempts.overlappedSkip > 0 && hint.skip >= attempts.overlappedSkip ||
+		attempts.hasStoredSearch || hint.isStalled()
+	return sharesNoRow && isOverlapProof && !mayUndoProgress && r.canOverlapReplies()
 }
 
 // canLengthenReply reports whether a reply to the cursor of the hint may reach beyond the buffer.
@@ -108,7 +124,8 @@ func (r *cursorReader) canLengthenReply() bool {
 	if hasSpace := r.hint.skip < r.getMaxLimit(); !hasSpace || last == nil {
 		return hasSpace
 	}
-	return last.reply.Limit < r.clampLimit(maxWidenedRows) || last.Cursor != r.hint.cursor && len(last.reply.Rows) == last.reply.Limit
+	return last.reply.Limit < r.clampLimit(maxWidenedRows) ||
+		last.Cursor != r.hint.cursor && len(last.reply.Rows) == last.reply.Limit
 }
 
 // repeatReplyStart sends the second read of the first rows of the reply of read, unless that was done.
@@ -125,8 +142,8 @@ func (r *cursorReader) newReplyStartRead(read *pendingRead) *pendingRead {
 	return r.newRead(read.Cursor, int64(read.reply.Limit)) // The order of other ties can depend on the limit.
 }
 
-// checkReplyStart reports whether again, a second read, starts with the same rows as read. The first read may have met a
-// shift that was undone since.
+// checkReplyStart reports whether again, a second read, starts with the same rows as read. The first read may have met
+// a shift that was undone since.
 func (r *cursorReader) checkReplyStart(read, again *pendingRead, then onVerdict) (*Batch, error) {
 	expected, rowCount := read.reply.Rows, 1
 	for !r.proof.hasStableOrder() && rowCount < len(expected) && expected[rowCount-1].Key == expected[0].Key {
@@ -172,8 +189,8 @@ func (r *cursorReader) listJoins(first, end int, isGrouped bool) (joins []join) 
 	return joins
 }
 
-// confirmJoins reports whether the rows of the buffer from first up to end were consecutive when the reply of read, which
-// ends the buffer, was read. It sends all second reads together.
+// confirmJoins reports whether the rows of the buffer from first up to end were consecutive when the reply of read,
+// which ends the buffer, was read. It sends all second reads together.
 func (r *cursorReader) confirmJoins(read *pendingRead, first, end int, then onVerdict) (*Batch, error) {
 	replyStart := len(r.buffer.rows) - len(read.reply.Rows)
 	if first >= replyStart {
@@ -210,8 +227,8 @@ func (r *cursorReader) confirmJoins(read *pendingRead, first, end int, then onVe
 	})
 }
 
-// groupPages waits for the pages that were sent ahead beside read, and sends the second reads of all. If two neighbors are
-// both unchanged then, there was a time at which both held.
+// groupPages waits for the pages that were sent ahead beside read, and sends the second reads of all. If two neighbors
+// are both unchanged then, there was a time at which both held.
 func (r *cursorReader) groupPages(read *pendingRead, then func() (*Batch, error)) (*Batch, error) {
 	if read.again != nil || !r.contract.IsAddressable() || !r.joinsPages() || r.hint.stage != stageNone {
 		return then()
@@ -223,7 +240,8 @@ func (r *cursorReader) groupPages(read *pendingRead, then func() (*Batch, error)
 	}
 	r.repeatReplyStart(read)
 	for index, page := range r.readAhead {
-		if page.reply.Err != nil || index > 0 && !r.readAhead[index-1].reply.NextCursor.Valid || !read.reply.NextCursor.Valid {
+		if page.reply.Err != nil || index > 0 && !r.readAhead[index-1].reply.NextCursor.Valid ||
+			!read.reply.NextCursor.Valid {
 			r.readAhead = r.readAhead[:index]
 			break
 		}
@@ -245,8 +263,8 @@ func (r *cursorReader) checkJoins(joins []join, then onVerdict) (*Batch, error) 
 	})
 }
 
-// confirmCut is confirmJoins for found. Shifts that undo each other pass its second reads, so if the reply of read starts
-// at the position, it also asks for the rows on both sides in one reply.
+// confirmCut is confirmJoins for found. Shifts that undo each other pass its second reads, so if the reply of read
+// starts at the position, it also asks for the rows on both sides in one reply.
 func (r *cursorReader) confirmCut(read *pendingRead, found location, end int, then onVerdict) (*Batch, error) {
 	startsAtCut := found.cut > found.firstEvidence && found.cut == len(r.buffer.rows)-len(read.reply.Rows)
 	// The order of other ties can depend on the limit, and a stream without keys is unverified in any case.
@@ -275,11 +293,16 @@ func (r *cursorReader) isShortenedBySource(cut int) bool {
 	})
 }
 
-// awaitOptional is await for a further check of a confirmed join. Each attempt would fail if these reads exceed a quota or
-// the lifetime of a cursor, so the join then passes.
-func (r *cursorReader) awaitOptional(read *pendingRead, onPass onVerdict, then func(*Reply) (*Batch, error)) (*Batch, error) {
+// awaitOptional is await for a further check of a confirmed join. Each attempt would fail if these reads exceed a quota
+// or the lifetime of a cursor, so the join then passes.
+func (r *cursorReader) awaitOptional(
+	read *pendingRead,
+	onPass onVerdict,
+	then func(*Reply) (*Batch, error),
+) (*Batch, error) {
 	return r.collect(read, func() (*Batch, error) {
-		if failure := read.reply.Err; failure != nil && (failure.Code == api.SourceRateLimited || failure.Code == api.SourceCursorExpired) {
+		if failure := read.reply.Err; failure != nil &&
+			(failure.Code == api.SourceRateLimited || failure.Code == api.SourceCursorExpired) {
 			return onPass(true)
 		}
 		return r.await(read, then)
@@ -288,7 +311,12 @@ func (r *cursorReader) awaitOptional(read *pendingRead, onPass onVerdict, then f
 
 // readSpanningReply asks for the last row before the reply of read and for its first row in one reply. skip rows lie
 // between cursor and the former.
-func (r *cursorReader) readSpanningReply(read *pendingRead, cursor source.Cursor, skip int64, then onVerdict) (*Batch, error) {
+func (r *cursorReader) readSpanningReply(
+	read *pendingRead,
+	cursor source.Cursor,
+	skip int64,
+	then onVerdict,
+) (*Batch, error) {
 	readSpan := func(cursor source.Cursor, skip int64) (*Batch, error) {
 		return r.awaitOptional(r.newRead(cursor, skip+maxWidenedRows), then, func(spanning *Reply) (*Batch, error) {
 			later := read.reply.Rows
@@ -327,8 +355,16 @@ func (r *cursorReader) rereadCut(read *pendingRead, roundCount int, then onVerdi
 	}
 	checkLater := func() (*Batch, error) {
 		return r.awaitOptional(again, then, func(*Reply) (*Batch, error) {
-			return r.checkReplyStart(read, again, next(func() (*Batch, error) { return r.rereadCut(read, roundCount-1, then) }))
+			return r.checkReplyStart(
+				read,
+				again,
+				next(func() (*Batch, error) { return r.rereadCut(read, roundCount-1, then) }),
+			)
 		})
 	}
-	return r.awaitOptional(joins[0].again, then, func(*Reply) (*Batch, error) { return r.checkJoins(joins, next(checkLater)) })
+	return r.awaitOptional(
+		joins[0].again,
+		then,
+		func(*Reply) (*Batch, error) { return r.checkJoins(joins, next(checkLater)) },
+	)
 }

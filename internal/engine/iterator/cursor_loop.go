@@ -20,20 +20,19 @@ const (
 )
 
 func newLeadBackError() error {
-	return source.Errorf(api.SourceCursorLoop, "its cursors lead back to rows that were consumed; none was delivered again")
+	return source.Errorf(
+		api.SourceCursorLoop,
+		"its cursors lead back to rows that were consumed; none was delivered again",
+	)
 }
 
-// handleLeadBack continues with the reply of read, which starts before the end of the buffer: with the row at sharedIndex,
-// or before all of them if that is -1.
+// handleLeadBack continues with the reply of read, which starts before the end of the buffer: with the row at
+// sharedIndex, or before all of them if that is -1.
 func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batch, error) {
 	rows, later := r.buffer.rows, read.reply.Rows
 	// A row that an edit has moved can start the reply too, which only a proof with keys notices.
 	canTrustShift := r.hint.stage != stageNone || r.proof.canCompareRows()
-	advances := sharedIndex >= 0 && (findHash(rows, later[len(later)-1].Hash) < 0 || !read.reply.NextCursor.Valid)
-	// A source that ignores its cursors repeats the whole buffer, and seems to advance with a growing limit.
-	if sharedIndex == 0 && len(rows) > 1 || r.attempts.retryCount >= maxRetries/2 {
-		advances = false
-	}
+	advances := r.isAdvancing(read.reply, sharedIndex)
 	if advances && canTrustShift && (sharedIndex > 0 || r.proof.hasStableOrder()) {
 		return r.joinReply(read, sharedIndex)
 	}
@@ -45,7 +44,7 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 		switch isTie := r.contract.HasKey && rows[len(rows)-1].Key == later[0].Key; {
 		case !isReproduced:
 			return r.passShift(read, sharedIndex)
-		case advances && r.proof.canCompareRows(): // Some sources start each reply with the last row of the previous one.
+		case advances && r.proof.canCompareRows(): // Some sources start each reply with the previous one's last row.
 			return r.joinReply(read, sharedIndex)
 		case sharedIndex >= 0 || !isTie || findHash(later, rows[len(rows)-1].Hash) >= 0:
 			return nil, newLeadBackError()
@@ -54,8 +53,19 @@ func (r *cursorReader) handleLeadBack(read *pendingRead, sharedIndex int) (*Batc
 	})
 }
 
-// passShift continues after rows have arrived between the buffer and the reply of read. A search goes on from that reply,
-// since it would not end if each retry met such a shift.
+// isAdvancing reports whether reply, which starts with the row of the buffer at sharedIndex, may be worth more than a
+// retry.
+func (r *cursorReader) isAdvancing(reply *Reply, sharedIndex int) bool {
+	rows := r.buffer.rows
+	// A source that ignores its cursors repeats the whole buffer, and seems to advance with a growing limit.
+	if sharedIndex < 0 || sharedIndex == 0 && len(rows) > 1 || r.attempts.retryCount >= maxRetries/2 {
+		return false
+	}
+	return findHash(rows, hashReply(reply)) < 0 || !reply.NextCursor.Valid
+}
+
+// passShift continues after rows have arrived between the buffer and the reply of read. A search goes on from that
+// reply, since it would not end if each retry met such a shift.
 func (r *cursorReader) passShift(read *pendingRead, sharedIndex int) (*Batch, error) {
 	// Unread ties may have moved before all rows of the buffer, which would leave no sign of them.
 	mayHideTies := sharedIndex == 0 && !r.proof.hasStableOrder()
@@ -79,9 +89,15 @@ func (r *cursorReader) checkTieOrder(read *pendingRead) (*Batch, error) {
 	})
 }
 
-// reproduceJoin reports whether fresh cursors lead from the reply that holds the row at first, through the rows up to end,
-// to the first row of the reply of later, in each of roundCount reads. It repeats the limits, on which a fault can depend.
-func (r *cursorReader) reproduceJoin(first, end int, later *pendingRead, roundCount int, then onVerdict) (*Batch, error) {
+// reproduceJoin reports whether fresh cursors lead from the reply that holds the row at first, through the rows up to
+// end, to the first row of the reply of later, in each of roundCount reads. It repeats the limits, on which a fault can
+// depend.
+func (r *cursorReader) reproduceJoin(
+	first, end int,
+	later *pendingRead,
+	roundCount int,
+	then onVerdict,
+) (*Batch, error) {
 	if roundCount == 0 {
 		return then(true)
 	}
@@ -102,7 +118,10 @@ func (r *cursorReader) reproduceJoin(first, end int, later *pendingRead, roundCo
 	}
 	onReply = func(reply *Reply) (*Batch, error) {
 		sharedCount := min(len(reply.Rows), end-offset)
-		isShared, rest := haveEqualHashes(reply.Rows[:sharedCount], r.buffer.rows[offset:offset+sharedCount]), reply.Rows[sharedCount:]
+		isShared, rest := haveEqualHashes(
+			reply.Rows[:sharedCount],
+			r.buffer.rows[offset:offset+sharedCount],
+		), reply.Rows[sharedCount:]
 		if isShared && len(rest) > 0 && rest[0].Hash == later.reply.Rows[0].Hash {
 			return r.reproduceJoin(first, end, later, roundCount-1, then)
 		}
@@ -118,8 +137,13 @@ func (r *cursorReader) reproduceJoin(first, end int, later *pendingRead, roundCo
 // recoverFromContradiction handles a failure of proof.locate. A loop counts only if a search from the start of the
 // selection meets it, and the source then answers as it did before.
 func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, error) {
-	if failure.Code == api.SourceChanged && !r.contract.HasKey && !r.contract.IsAddressable() { // A cycle may hide the anchor.
-		return r.rejectCycle(r.attempts.lastRead.reply, maxJoinLookahead, func() (*Batch, error) { return nil, failure })
+	if failure.Code == api.SourceChanged && !r.contract.HasKey &&
+		!r.contract.IsAddressable() { // A cycle may hide the anchor.
+		return r.rejectCycle(
+			r.attempts.lastRead.reply,
+			maxJoinLookahead,
+			func() (*Batch, error) { return nil, failure },
+		)
 	}
 	if failure.Code != api.SourceCursorLoop {
 		return nil, failure
@@ -139,11 +163,14 @@ func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, 
 func (r *cursorReader) listReplies() []join {
 	rowCount, last := len(r.buffer.rows), r.attempts.lastRead
 	again := r.newRead(last.Cursor, int64(last.reply.Limit))
-	return append(r.listJoins(0, rowCount, false), join{start: rowCount - len(last.reply.Rows), end: rowCount, again: again})
+	return append(
+		r.listJoins(0, rowCount, false),
+		join{start: rowCount - len(last.reply.Rows), end: rowCount, again: again},
+	)
 }
 
-// addStalledReply returns the batch of reply, which has brought no new row. hash identifies the point that the reader has
-// come to. If it has been there before, the source is asked whether it loops now.
+// addStalledReply returns the batch of reply, which has brought no new row. hash identifies the point that the reader
+// has come to. If it has been there before, the source is asked whether it loops now.
 func (r *cursorReader) addStalledReply(reply *Reply, hash uint64) (*Batch, error) {
 	cycleLength := r.hint.stall.addReply(hash)
 	if cycleLength == 0 {
@@ -152,8 +179,8 @@ func (r *cursorReader) addStalledReply(reply *Reply, hash uint64) (*Batch, error
 	return r.rejectCycle(reply, 2*cycleLength, r.newEmptyBatch)
 }
 
-// rejectCycle fails with cursor_loop if one of the maxReplies replies after reply keeps recurring. Otherwise it continues
-// with then.
+// rejectCycle fails with cursor_loop if one of the maxReplies replies after reply keeps recurring. Otherwise it
+// continues with then.
 func (r *cursorReader) rejectCycle(reply *Reply, maxReplies int64, then func() (*Batch, error)) (*Batch, error) {
 	readCounts, replyCount := map[uint64]int{}, 0
 	var onReply func(*Reply) (*Batch, error)
@@ -167,8 +194,12 @@ func (r *cursorReader) rejectCycle(reply *Reply, maxReplies int64, then func() (
 		if int64(len(readCounts)) > maxReplies || !reply.NextCursor.Valid {
 			return then()
 		}
-		if readCounts[hash]++; readCounts[hash] > 2*cycleRepeatCount || replyCount == maxRereadReplies*cycleRepeatCount {
-			return nil, source.Errorf(api.SourceCursorLoop, "its cursors lead round in a cycle; no row was delivered again")
+		if readCounts[hash]++; readCounts[hash] > 2*cycleRepeatCount ||
+			replyCount == maxRereadReplies*cycleRepeatCount {
+			return nil, source.Errorf(
+				api.SourceCursorLoop,
+				"its cursors lead round in a cycle; no row was delivered again",
+			)
 		}
 		replyCount++
 		return r.await(r.newRead(reply.NextCursor, r.getMaxLimit()), onReply)
@@ -207,7 +238,11 @@ func newLookahead(reader *cursorReader, reply *Reply, earlier []ScannedRow) *loo
 }
 
 // run reads up to maxReplies further replies, while canContinue holds for the last one.
-func (l *lookahead) run(maxReplies int, canContinue func(*Reply) bool, then func(lookaheadResult) (*Batch, error)) (*Batch, error) {
+func (l *lookahead) run(
+	maxReplies int,
+	canContinue func(*Reply) bool,
+	then func(lookaheadResult) (*Batch, error),
+) (*Batch, error) {
 	r, rows := l.reader, l.last.Rows
 	if slices.ContainsFunc(rows, func(row ScannedRow) bool { _, isSeen := l.seen[row.Hash]; return isSeen }) {
 		return then(lookaheadRecurred)

@@ -5,12 +5,14 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// Two fixed pages join if each is read twice, and the second reads follow both first ones. Within one resume that takes two
-// round trips. So a resume that ends near the end of a page makes the first reads, and the next resume the second ones.
+// Two fixed pages join if each is read twice, and the second reads follow both first ones. Within one resume that takes
+// two round trips. So a resume that ends near the end of a page makes the first reads, and the next resume the second
+// ones.
 
 const (
 	pageEndHashWidth = 24
-	// minPageEndDistance is the least number of rows that the next resume is expected to read: a turn of the interleave.
+	// minPageEndDistance is the least number of rows that the next resume is expected to read: a turn of the
+	// interleave.
 	minPageEndDistance = 10
 )
 
@@ -38,7 +40,8 @@ func hasPageEnds(contract *Contract, position proof) bool {
 // planPageEnd sends the read of the other page at the join that head, the first read of a resume, has reached or nears.
 func (r *cursorReader) planPageEnd(head *pendingRead) {
 	hint, known := &r.hint, &r.hint.estimates.pageEnd
-	if r.hasNewRows || r.rowCount == 0 || r.attempts.retryCount > 0 || hint.isStalled() || !hasPageEnds(r.contract, r.proof) {
+	if r.hasNewRows || r.rowCount == 0 || r.attempts.retryCount > 0 || hint.isStalled() ||
+		!hasPageEnds(r.contract, r.proof) {
 		return
 	}
 	if hint.next.Valid {
@@ -83,8 +86,8 @@ func (r *cursorReader) collectPageEnd(read *pendingRead, then func() (*Batch, er
 	})
 }
 
-// isKnownJoin reports whether the reply of read and the one before it, which holds the row at first, meet as they did in
-// the previous resume.
+// isKnownJoin reports whether the reply of read and the one before it, which holds the row at first, meet as they did
+// in the previous resume.
 func (r *cursorReader) isKnownJoin(read *pendingRead, first int) bool {
 	known, later := &r.hint.estimates.pageEnd, read.reply.Rows
 	replyStart := len(r.buffer.rows) - len(later)

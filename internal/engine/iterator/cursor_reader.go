@@ -50,15 +50,16 @@ type cursorReader struct {
 type attempts struct {
 	// retryCount counts the hints that were read again, and searchCount those that were given up.
 	retryCount, searchCount int
-	// expiryCount counts the searches toward maxExpiredSearches, of which longestExpiredSearch has passed the most replies.
+	// expiryCount counts the searches toward maxExpiredSearches, of which longestExpiredSearch has passed the most
+	// replies.
 	expiryCount          int
 	longestExpiredSearch int64
 	// emptyReplyCount counts the consecutive empty replies after the buffer.
 	emptyReplyCount int
 	// overlappedSkip is the skip of the last hint that overlapNextReply has changed, or zero.
 	overlappedSkip int64
-	// heldBatchCount is the number of further batches without rows that are withheld, since a token would forget why the
-	// search is made.
+	// heldBatchCount is the number of further batches without rows that are withheld, since a token would forget why
+	// the search is made.
 	heldBatchCount int
 	// hasStoredSearch is true if a token has held a search, and hasMissed if a hint has not led to the position.
 	hasStoredSearch, hasMissed bool
@@ -141,11 +142,6 @@ func (r *cursorReader) prepareReply(read *pendingRead) {
 
 func (r *cursorReader) isStalled() bool { return r.hint.isStalled() }
 
-// getContinuation returns the point after the last batch.
-func (r *cursorReader) getContinuation() Continuation {
-	return encodeContinuation(r.contract, r.proof, r.hint)
-}
-
 // newRead returns a read of the selection that keeps no match.
 func (r *cursorReader) newRead(cursor source.Cursor, limit int64) *pendingRead {
 	from := &r.hint.from
@@ -213,7 +209,8 @@ func (r *cursorReader) useReply(read *pendingRead) (*Batch, error) {
 	if r.holdsBuffer() {
 		return r.appendReply(read)
 	}
-	// The buffer ended with the anchor when the token was made, so one read after the reply shows whether it still does.
+	// The buffer ended with the anchor when the token was made, so one read after the reply shows whether it still
+	// does.
 	first, isAfterReply := read.neighbor, read.neighbor == nil
 	if isAfterReply {
 		first = r.newRead(r.hint.cursor, r.hint.nextOffset)
@@ -327,8 +324,10 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 // passReplyEnd chooses how to go on from the position, which follows the last row of the reply of read.
 func (r *cursorReader) passReplyEnd(read *pendingRead, hasNewRows bool) {
 	contract, hint, reply := r.contract, &r.hint, read.reply
-	// A longer request from the same cursor brings more rows only if this reply was full and far from the source's limit.
-	canLengthen := !contract.Capabilities.FixedPageSize && len(reply.Rows) == reply.Limit && 2*hint.skip <= r.getMaxLimit()
+	// A longer request from the same cursor brings more rows only if this reply was full and far from the source's
+	// limit.
+	canLengthen := !contract.Capabilities.FixedPageSize && len(reply.Rows) == reply.Limit &&
+		2*hint.skip <= r.getMaxLimit()
 	switch {
 	case !reply.NextCursor.Valid:
 		return
@@ -338,10 +337,16 @@ func (r *cursorReader) passReplyEnd(read *pendingRead, hasNewRows bool) {
 	default:
 		hint.next, hint.nextOffset = reply.NextCursor, hint.skip
 	}
-	hasFixedTies := contract.Class == ClassKeyset || contract.Capabilities.ReversesTies
-	if hasNewRows && !hasFixedTies && len(r.readAhead) == 0 && r.proof.canReopen() {
+	if hasNewRows && r.prefersNewSelection() {
 		r.rewind()
 	}
+}
+
+// prefersNewSelection reports whether the next read starts at the key of the position. The cursors of a connector that
+// fixes the order of its ties are exact, and read no row again.
+func (r *cursorReader) prefersNewSelection() bool {
+	hasFixedTies := r.contract.Class == ClassKeyset || r.contract.Capabilities.ReversesTies
+	return !hasFixedTies && len(r.readAhead) == 0 && r.proof.canReopen()
 }
 
 // rewind replaces the cursors by the start of the narrowest selection that holds the position.

@@ -11,8 +11,8 @@ import (
 // file checks the other joins, and reads the row that a position without keys needs after it.
 
 const (
-	// maxJoinLookahead bounds the replies that are read after a join which the source has forced, and shortJoinLookahead
-	// those after the join of fixed or short replies.
+	// maxJoinLookahead bounds the replies that are read after a join which the source has forced, and
+	// shortJoinLookahead those after the join of fixed or short replies.
 	maxJoinLookahead, shortJoinLookahead = 32, 2
 	// maxJoinSearchReplies bounds the depth at which a join that no lookahead has decided is checked by a search.
 	maxJoinSearchReplies = 256
@@ -25,13 +25,13 @@ const (
 // repeatDetector is a proof that cannot tell a consumed row from a new one, and remembers enough to suspect a repeat.
 type repeatDetector interface {
 	proof
-	// rateJoin says what is known of rows, which follow the position in a reply that holds no consumed row. isLast is true
-	// if no row follows them.
+	// rateJoin says what is known of rows, which follow the position in a reply that holds no consumed row. isLast is
+	// true if no row follows them.
 	rateJoin(rows []ScannedRow, isLast bool) joinRating
 	// suspectRow has the next search compare every consumed row with row. rateJoin then gives the result.
 	suspectRow(row *ScannedRow)
-	// findRankRepeat returns the index of the first of rows, which follow the position, that repeats the greatest rank of
-	// its epoch, or -1. acceptRankRepeat then says whether that row may be delivered.
+	// findRankRepeat returns the index of the first of rows, which follow the position, that repeats the greatest rank
+	// of its epoch, or -1. acceptRankRepeat then says whether that row may be delivered.
 	findRankRepeat(rows []ScannedRow) int
 	acceptRankRepeat(row *ScannedRow, result lookaheadResult) error
 	// widenRequest returns the number of rows to ask for so that missingRows can be checked.
@@ -57,11 +57,18 @@ const (
 	joinRepeats
 )
 
-// checkRepeats continues with then unless the rows after found.cut may be consumed ones. located is the proof before them.
-func (r *cursorReader) checkRepeats(read *pendingRead, located proof, found *location, then func() (*Batch, error)) (*Batch, error) {
+// checkRepeats continues with then unless the rows after found.cut may be consumed ones. located is the proof before
+// them.
+func (r *cursorReader) checkRepeats(
+	read *pendingRead,
+	located proof,
+	found *location,
+	then func() (*Batch, error),
+) (*Batch, error) {
 	detector, isDetector := located.(repeatDetector)
 	reply, rows := read.reply, r.buffer.rows[found.cut:]
-	if mixed, isMixed := located.(*mixedProof); isMixed && found.cut > 0 && len(rows) == len(reply.Rows) && len(rows) > 0 {
+	if mixed, isMixed := located.(*mixedProof); isMixed && found.cut > 0 && len(rows) == len(reply.Rows) &&
+		len(rows) > 0 {
 		return r.checkUnkeyedJoin(reply, mixed, then)
 	}
 	if !isDetector || len(rows) == 0 {
@@ -77,55 +84,81 @@ func (r *cursorReader) checkRepeats(read *pendingRead, located proof, found *loc
 			return checkRanks()
 		}
 		// The cursor of the reply may come from a token, and the source may have been repaired since.
-		return r.reproduceJoin(max(found.cut-1, 0), found.cut, read, min(found.cut, 1), func(isReproduced bool) (*Batch, error) {
-			switch {
-			case !isReproduced:
-				return r.retry()
-			case rating == joinRepeats && found.cut > 0:
-				return nil, newLeadBackError()
-			}
-			r.proof = detector
-			detector.suspectRow(&rows[0])
-			return r.startSearch()
-		})
+		return r.reproduceJoin(
+			max(found.cut-1, 0),
+			found.cut,
+			read,
+			min(found.cut, 1),
+			func(isReproduced bool) (*Batch, error) {
+				switch {
+				case !isReproduced:
+					return r.retry()
+				case rating == joinRepeats && found.cut > 0:
+					return nil, newLeadBackError()
+				}
+				r.proof = detector
+				detector.suspectRow(&rows[0])
+				return r.startSearch()
+			},
+		)
 	})
 }
 
-// lookAheadOfJoin reports whether reply, which starts at the position, shows no sign of a cycle in the replies after it.
-func (r *cursorReader) lookAheadOfJoin(reply *Reply, detector repeatDetector, rating joinRating, then onVerdict) (*Batch, error) {
-	capabilities := &r.contract.Capabilities
-	consumedCount, knownCount := detector.countRows()
-	hasOtherGuard := r.contract.CursorType != source.CursorOpaque || capabilities.RequestsRunAhead
+// lookAheadOfJoin reports whether reply, which starts at the position, shows no sign of a cycle in the replies after
+// it.
+func (r *cursorReader) lookAheadOfJoin(
+	reply *Reply,
+	detector repeatDetector,
+	rating joinRating,
+	then onVerdict,
+) (*Batch, error) {
+	hasOtherGuard := r.contract.CursorType != source.CursorOpaque || r.contract.Capabilities.RequestsRunAhead
 	if rating == joinIsNew || rating >= joinIsSuspect || rating == joinIsUnknown && hasOtherGuard {
 		return then(rating < joinIsSuspect)
 	}
+	consumedCount, knownCount := detector.countRows()
 	ahead := newLookahead(r, reply, r.buffer.rows[:len(r.buffer.rows)-len(reply.Rows)])
-	// A source that ends every reply here, and fills the next, may do so because its cursor jumps.
-	isForced, shortCount := r.canOverlapReplies() && len(reply.Rows) == reply.Limit, 0
-	showsShortCycles := knownCount >= (shortJoinLookahead+1)*int64(len(reply.Rows))
+	mayHideCycle := r.newCycleBound(reply, knownCount)
 	canContinue := func(last *Reply) bool {
 		rating = detector.rateJoin(ahead.firstRows, false)
-		switch isFull := len(last.Rows) == last.Limit; {
-		case rating != joinIsUnknown || hasOtherGuard || ahead.rowCount-2*r.getMaxLimit() >= consumedCount:
+		if rating != joinIsUnknown || hasOtherGuard || ahead.rowCount-2*r.getMaxLimit() >= consumedCount {
 			return rating == joinNeedsRows
-		case !isForced:
-			return !showsShortCycles && ahead.replyCount < shortJoinLookahead
-		case isFull:
-			return shortCount == 0
 		}
-		shortCount++ // A source that has further short replies ends them for reasons of its own.
-		return shortCount <= shortJoinLookahead && knownCount < (shortJoinLookahead+1)*r.getMaxLimit()
+		return mayHideCycle(last, ahead.replyCount)
 	}
 	return ahead.run(maxJoinLookahead, canContinue, func(result lookaheadResult) (*Batch, error) {
 		rating = detector.rateJoin(ahead.firstRows, !ahead.last.NextCursor.Valid)
-		isAffordable := consumedCount <= maxJoinSearchReplies*r.getMaxLimit()
-		return then(rating != joinIsSuspect && result != lookaheadRecurred && (result != lookaheadExhausted || !isAffordable))
+		needsSearch := result == lookaheadExhausted && consumedCount <= maxJoinSearchReplies*r.getMaxLimit()
+		return then(rating != joinIsSuspect && result != lookaheadRecurred && !needsSearch)
 	})
+}
+
+// newCycleBound returns the function that says whether a lookahead from reply on goes on after last, the reply at
+// index. The detector remembers knownCount rows.
+func (r *cursorReader) newCycleBound(reply *Reply, knownCount int64) func(last *Reply, index int) bool {
+	if !r.canOverlapReplies() || len(reply.Rows) < reply.Limit {
+		showsShortCycles := knownCount >= (shortJoinLookahead+1)*int64(len(reply.Rows))
+		return func(_ *Reply, index int) bool { return !showsShortCycles && index < shortJoinLookahead }
+	}
+	// A source that ends every reply here, and fills the next, may do so because its cursor jumps. One that has further
+	// short replies ends them for reasons of its own.
+	shortCount := 0
+	return func(last *Reply, _ int) bool {
+		if len(last.Rows) == last.Limit {
+			return shortCount == 0
+		}
+		shortCount++
+		return shortCount <= shortJoinLookahead && knownCount < (shortJoinLookahead+1)*r.getMaxLimit()
+	}
 }
 
 // checkUnkeyedJoin continues with then unless reply, which starts at the position, leads back among rows whose keys do
 // not show that. It then reads on until a key does, or a row comes again.
-func (r *cursorReader) checkUnkeyedJoin(reply *Reply, position *mixedProof, then func() (*Batch, error)) (*Batch, error) {
+func (r *cursorReader) checkUnkeyedJoin(
+	reply *Reply,
+	position *mixedProof,
+	then func() (*Batch, error),
+) (*Batch, error) {
 	earlier := r.buffer.rows[:len(r.buffer.rows)-len(reply.Rows)]
 	if r.contract.IsAddressable() || !position.doubtsJoin(&earlier[len(earlier)-1], &reply.Rows[0]) {
 		return then()
@@ -144,7 +177,12 @@ func (r *cursorReader) checkUnkeyedJoin(reply *Reply, position *mixedProof, then
 }
 
 // checkRanks ends the batch before a row that repeats the greatest rank, or decides on that row if it comes first.
-func (r *cursorReader) checkRanks(reply *Reply, detector repeatDetector, found *location, then func() (*Batch, error)) (*Batch, error) {
+func (r *cursorReader) checkRanks(
+	reply *Reply,
+	detector repeatDetector,
+	found *location,
+	then func() (*Batch, error),
+) (*Batch, error) {
 	rows := r.buffer.rows[found.cut:]
 	switch index := detector.findRankRepeat(rows); {
 	case index < 0:
@@ -166,8 +204,8 @@ func (r *cursorReader) checkRanks(reply *Reply, detector repeatDetector, found *
 	})
 }
 
-// learnSuccessor returns batch, after it has read the row that follows it if the page is expected to end there. Only that
-// row tells a move of consumed rows from an insertion before them.
+// learnSuccessor returns batch, after it has read the row that follows it if the page is expected to end there. Only
+// that row tells a move of consumed rows from an insertion before them.
 func (r *cursorReader) learnSuccessor(delivered *pendingRead, batch *Batch, resumer *cursorResumer) (*Batch, error) {
 	detector, isDetector := r.proof.(repeatDetector)
 	rowCount := int64(batch.RowCount)
@@ -175,22 +213,13 @@ func (r *cursorReader) learnSuccessor(delivered *pendingRead, batch *Batch, resu
 	if !isDetector || rowCount == 0 || batch.IsLast || !endsPage || !detector.needsSuccessor() {
 		return batch, nil
 	}
-	hint := r.hint
-	if hint.next.Valid {
-		hint.cursor, hint.skip = hint.next, 0
-	} else if r.contract.IsAddressable() {
-		hint.moveTo(r.contract, hint.index+hint.skip-1)
-	}
-	read := r.newRead(hint.cursor, hint.skip+historyRunLength)
-	if hint.next.Valid && delivered.neighbor != nil && delivered.neighbor.Cursor != r.hint.cursor &&
-		len(resumer.buffer.rows) == len(delivered.reply.Rows) {
-		read = delivered.neighbor
-	}
+	read, cut := r.planSuccessorRead(delivered, len(resumer.buffer.rows))
 	return r.collect(read, func() (*Batch, error) {
-		if failure := read.reply.Err; failure != nil && !isCursorFailure(failure) { // The next batch replaces such a cursor.
+		if failure := read.reply.Err; failure != nil &&
+			!isCursorFailure(failure) { // The next batch replaces such a cursor.
 			return nil, failure
 		}
-		rows, cut, anchor := read.reply.Rows, int(hint.skip), &resumer.rows[rowCount-1]
+		rows, anchor := read.reply.Rows, &resumer.rows[rowCount-1]
 		switch {
 		// A shift, a loop or another order of ties may have put a consumed row there.
 		case cut >= len(rows), findHash(rows, anchor.Hash) != cut-1, findHash(resumer.buffer.rows, rows[cut].Hash) >= 0:
@@ -201,6 +230,21 @@ func (r *cursorReader) learnSuccessor(delivered *pendingRead, batch *Batch, resu
 		}
 		return batch, nil
 	})
+}
+
+// planSuccessorRead returns the read whose reply should have the successor at the index cut. The reply of delivered has
+// ended a buffer of rowCount rows.
+func (r *cursorReader) planSuccessorRead(delivered *pendingRead, rowCount int) (_ *pendingRead, cut int) {
+	hint := r.hint
+	switch {
+	case hint.next.Valid && delivered.neighbor != nil && rowCount == len(delivered.reply.Rows):
+		return delivered.neighbor, 0
+	case hint.next.Valid:
+		hint.cursor, hint.skip = hint.next, 0
+	case r.contract.IsAddressable():
+		hint.moveTo(r.contract, hint.index+hint.skip-1)
+	}
+	return r.newRead(hint.cursor, hint.skip+historyRunLength), int(hint.skip)
 }
 
 func isCursorFailure(failure *source.Error) bool {

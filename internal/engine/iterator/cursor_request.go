@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// shortReplyFactor multiplies the limit for a source that has sent a short reply, which is often a part of the limit.
-	// Beyond maxWidenedRows, large rows would exceed what a reply may keep.
+	// shortReplyFactor multiplies the limit for a source that has sent a short reply, which is often a part of the
+	// limit. Beyond maxWidenedRows, large rows would exceed what a reply may keep.
 	shortReplyFactor, maxWidenedRows = 8, 128
 	// maxLazySkip is the number of rows that an opaque cursor may lag behind its position before a second request moves
 	// it. journal/decisions/positions.md has the measurements.
@@ -18,8 +18,8 @@ const (
 	// minShiftMargin is the first value of cursorEstimates.earlyMargin, and marginDecay the share that a margin loses
 	// with each resume that has not needed it.
 	minShiftMargin, marginDecay = 8, 16
-	// minWidenedEmptyRun is the number of consecutive empty replies from which each request has the greatest limit, since
-	// a source may apply the limit before its filter.
+	// minWidenedEmptyRun is the number of consecutive empty replies from which each request has the greatest limit,
+	// since a source may apply the limit before its filter.
 	minWidenedEmptyRun = 64
 	// maxSearchReadAhead bounds the requests that a search sends at once. It may find the position in any of them.
 	maxSearchReadAhead = 16
@@ -82,8 +82,8 @@ func (r *cursorReader) startRead() {
 	}
 }
 
-// getAddressMargin returns the number of further consumed rows with which a read from an offset starts. The first read of a
-// resume expects the shifts since the previous one, in the part of a reply that its new rows leave.
+// getAddressMargin returns the number of further consumed rows with which a read from an offset starts. The first read
+// of a resume expects the shifts since the previous one, in the part of a reply that its new rows leave.
 func (r *cursorReader) getAddressMargin() int64 {
 	if r.contract.CursorType != source.CursorOffset {
 		return 0
@@ -97,28 +97,9 @@ func (r *cursorReader) getAddressMargin() int64 {
 
 // takeRead returns the read that goes on from the hint. It also sends the reads that follow within the need.
 func (r *cursorReader) takeRead() *pendingRead {
-	hint := &r.hint
-	head := r.planRead(hint, r.needed.missingRows)
-	for index := r.contract.getRowIndex(head.Cursor); len(r.readAhead) > 0; {
-		read := r.readAhead[0]
-		start := r.contract.getRowIndex(read.Cursor)
-		if start > index {
-			break
-		}
-		r.readAhead = r.readAhead[1:]
-		// After a short reply, one that starts at an earlier offset holds new rows too.
-		reachesPosition := r.contract.CursorType == source.CursorOffset && !hint.next.Valid && hint.stage == stageNone &&
-			start+int64(read.Limit) > hint.index+hint.skip
-		if isUsed := read.reply != nil && (read.again == nil || read.again.reply != nil); isUsed {
-			continue
-		}
-		if reachesPosition {
-			hint.moveTo(r.contract, start)
-		}
-		if reachesPosition || read.Cursor == head.Cursor {
-			return read
-		}
-		r.cancel(read)
+	head := r.planRead(&r.hint, r.needed.missingRows)
+	if read := r.takeReadAhead(head.Cursor); read != nil {
+		return read
 	}
 	if prefixRows := r.planPrefix(&head.Read); prefixRows > 0 {
 		head.prefix = r.send(r.newRead(head.Cursor, prefixRows))
@@ -130,11 +111,42 @@ func (r *cursorReader) takeRead() *pendingRead {
 	return head
 }
 
+// takeReadAhead returns the read that was sent ahead and can replace one from cursor, or nil. It cancels those before
+// it.
+func (r *cursorReader) takeReadAhead(cursor source.Cursor) *pendingRead {
+	hint := &r.hint
+	for index := r.contract.getRowIndex(cursor); len(r.readAhead) > 0; {
+		read := r.readAhead[0]
+		start := r.contract.getRowIndex(read.Cursor)
+		if start > index {
+			break
+		}
+		r.readAhead = r.readAhead[1:]
+		// After a short reply, one that starts at an earlier offset holds new rows too.
+		reachesPosition := r.contract.CursorType == source.CursorOffset && !hint.next.Valid &&
+			hint.stage == stageNone &&
+			start+int64(read.Limit) > hint.index+hint.skip
+		if isUsed := read.reply != nil && (read.again == nil || read.again.reply != nil); isUsed {
+			continue
+		}
+		if reachesPosition {
+			hint.moveTo(r.contract, start)
+		}
+		if reachesPosition || read.Cursor == cursor {
+			return read
+		}
+		r.cancel(read)
+	}
+	return nil
+}
+
 // isShortOfPosition reports whether read was sent ahead for an earlier offset than the hint, and has no new row.
 func (r *cursorReader) isShortOfPosition(read *pendingRead) bool {
 	hint := &r.hint
-	return read.isPipelined && !hint.next.Valid && hint.stage == stageNone && hint.skip > r.proof.countOverlapRows()+r.recentMargin &&
-		r.contract.CursorType == source.CursorOffset && read.reply.NextCursor.Valid && int64(len(read.reply.Rows)) <= hint.skip
+	return read.isPipelined && !hint.next.Valid && hint.stage == stageNone &&
+		hint.skip > r.proof.countOverlapRows()+r.recentMargin &&
+		r.contract.CursorType == source.CursorOffset && read.reply.NextCursor.Valid &&
+		int64(len(read.reply.Rows)) <= hint.skip
 }
 
 // planRead returns the read of missingRows rows from hint on, or of as many as one reply holds.
@@ -177,7 +189,8 @@ func (r *cursorReader) widenRequest(missingRows int64) int64 {
 	return missingRows
 }
 
-// getPlannedOverlap returns the number of rows by which a request that is planned before the previous reply overlaps it.
+// getPlannedOverlap returns the number of rows by which a request that is planned before the previous reply overlaps
+// it.
 func (r *cursorReader) getPlannedOverlap() int64 {
 	overlap := 1 + r.recentMargin
 	if !r.contract.IsAddressable() { // The next resume starts at that cursor.
@@ -199,7 +212,8 @@ func (r *cursorReader) planPrefix(read *Read) int64 {
 	if margin > 0 && newRows <= margin { // Only rows that have shifted into this reply are new.
 		return max(int64(read.Limit)-margin, 0)
 	}
-	if r.hint.stage != stageNone || r.attempts.retryCount > 1 { // The cursor of a prefix may be the one that leads back.
+	if r.hint.stage != stageNone ||
+		r.attempts.retryCount > 1 { // The cursor of a prefix may be the one that leads back.
 		return 0
 	}
 	if r.needed.missingRows <= newRows || r.needed.consumedRows > 0 {
@@ -209,7 +223,10 @@ func (r *cursorReader) planPrefix(read *Read) int64 {
 	if !r.contract.HasTightQuota {
 		lazySkip = min(lazySkip, maxLazySkip)
 	}
-	if prefixRows := int64(read.FirstNewIndex) + newRows - r.getPlannedOverlap(); newRows > 0 && prefixRows >= lazySkip {
+	if prefixRows := int64(
+		read.FirstNewIndex,
+	) + newRows - r.getPlannedOverlap(); newRows > 0 &&
+		prefixRows >= lazySkip {
 		return prefixRows
 	}
 	return 0
@@ -324,7 +341,9 @@ func (r *cursorReader) learnShift(cut int) {
 		shift = 0
 	}
 	// The end of a long run of ties in no order takes a search without any shift.
-	if isRunCheck := shift == 0 && r.contract.HasKey && !r.proof.hasStableOrder(); r.attempts.hasMissed && shift <= 0 && !isRunCheck {
+	if isRunCheck := shift == 0 && r.contract.HasKey &&
+		!r.proof.hasStableOrder(); r.attempts.hasMissed && shift <= 0 &&
+		!isRunCheck {
 		r.widenEarlyMargin()
 	}
 	if r.contract.IsAddressable() {

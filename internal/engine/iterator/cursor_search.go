@@ -37,7 +37,11 @@ func (r *cursorReader) retry() (*Batch, error) {
 }
 
 func (r *cursorReader) newChangedError() error {
-	return source.Errorf(api.SourceChanged, "its rows moved during each attempt to find the position after row %d", r.rowCount)
+	return source.Errorf(
+		api.SourceChanged,
+		"its rows moved during each attempt to find the position after row %d",
+		r.rowCount,
+	)
 }
 
 // endSearch makes hint, which leads to the position, that of the reader.
@@ -110,19 +114,23 @@ func (r *cursorReader) canBisect() bool {
 	return r.contract.IsAddressable() && r.proof.canCompareRows()
 }
 
-// bisection moves a search from the start of its selection to shortly before the position. It takes a number of requests
-// that is logarithmic in the error of the expected index.
+// bisection moves a search from the start of its selection to shortly before the position. It takes a number of
+// requests that is logarithmic in the error of the expected index.
 type bisection struct {
 	reader *cursorReader
-	// The rows are probed at multiples of stride. low is the last such multiple known to precede the position, or 0, and
-	// high the first that is known not to, or -1. distance doubles with each probe.
+	// The rows are probed at multiples of stride. low is the last such multiple known to precede the position, or 0,
+	// and high the first that is known not to, or -1. distance doubles with each probe.
 	stride, low, high, distance int64
 }
 
 func (b *bisection) probe(multiple int64) (*Batch, error) {
 	r := b.reader
 	if multiple*b.stride > maxRowIndex {
-		return nil, source.Errorf(api.SourceCursorLoop, "every offset up to %d gives a row that was consumed", b.low*b.stride)
+		return nil, source.Errorf(
+			api.SourceCursorLoop,
+			"every offset up to %d gives a row that was consumed",
+			b.low*b.stride,
+		)
 	}
 	var probed cursorHint
 	probed.moveTo(r.contract, multiple*b.stride)

@@ -26,9 +26,10 @@ func listIDOrders(previous, next string) idOrders {
 	bytewise := strings.Compare(previous, next)
 	byValue := bytewise
 	index := strings.IndexByte(previous, 0) + 1
+	keyword, id, _ := strings.Cut(next, "\x00")
 	if index == 0 || strings.HasPrefix(next, previous[:index]) {
 		byValue = record.CompareIDs(previous[index:], next[index:])
-	} else if keyword, id, _ := strings.Cut(next, "\x00"); isKeywordArray(previous[:index-1]) || isKeywordArray(keyword) {
+	} else if isKeywordArray(previous[:index-1]) || isKeywordArray(keyword) {
 		byKeyword := slices.Compare(listKeywords(previous[:index-1]), listKeywords(keyword))
 		byValue = cmp.Or(byKeyword, record.CompareIDs(previous[index:], id))
 	}

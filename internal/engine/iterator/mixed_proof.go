@@ -11,13 +11,13 @@ import (
 // Such a row is delivered where it stands, and no key is inferred for it.
 //
 // The ties of the position are all rows between the last one with a smaller key and the first with a greater one. So a
-// row without a key counts as consumed only if a consumed row with a key follows it. If those ties have changed, they come
-// again, and every later row without a key is marked, since new rows can come to stand before it.
+// row without a key counts as consumed only if a consumed row with a key follows it. If those ties have changed, they
+// come again, and every later row without a key is marked, since new rows can come to stand before it.
 type mixedProof struct {
 	mixedState
 	keyed keyedProof
-	// plainRules applies to ties that all have a key. The source orders the others by values that the stream cannot read,
-	// in the same way for each request under fixedRules, and in any way under looseRules.
+	// plainRules applies to ties that all have a key. The source orders the others by values that the stream cannot
+	// read, in the same way for each request under fixedRules, and in any way under looseRules.
 	plainRules, fixedRules, looseRules *keyedRules
 	// lastPassed is the last row with a smaller key that a search has passed.
 	lastPassed rowHash
@@ -27,7 +27,8 @@ type mixedProof struct {
 type mixedState struct {
 	// hasUnkeyedTies is true if a consumed tie has no key, and marksUnkeyed marks all later rows without one.
 	hasUnkeyedTies, marksUnkeyed bool
-	// trailCount and trailDigest describe the consumed rows after the last one with a key. They tie with the next key too.
+	// trailCount and trailDigest describe the consumed rows after the last one with a key. They tie with the next key
+	// too.
 	trailCount  int64
 	trailDigest uint32
 	// hasRunStart is true if a search has found that the ties start after the row runStart, or else with the stream.
@@ -97,7 +98,8 @@ func (s *mixedState) encode(inner string) string {
 	}
 	var buffer [32]byte
 	encoded := append(buffer[:0], byte(KindMixed))
-	for index, isSet := range [...]bool{s.hasUnkeyedTies, s.marksUnkeyed, s.trailCount > 0, s.hasRunStart, s.runStart.isKnown()} {
+	flags := [...]bool{s.hasUnkeyedTies, s.marksUnkeyed, s.trailCount > 0, s.hasRunStart, s.runStart.isKnown()}
+	for index, isSet := range flags {
 		if isSet {
 			encoded[0] |= mixedHasUnkeyedTies << index
 		}
@@ -136,7 +138,7 @@ func (p *mixedProof) clone() proof { return new(*p) }
 
 func (p *mixedProof) encodePosition() (Key, string) {
 	key, inner := p.keyed.encodePosition()
-	return key, p.mixedState.encode(inner)
+	return key, p.encode(inner)
 }
 
 func (p *mixedProof) codeSearch(codec *bitstream.Codec) {
@@ -228,7 +230,8 @@ func completeKeys(rows []ScannedRow, runStart int, key Key) []ScannedRow {
 func (p *mixedProof) completeWindow(rows *window) (_ *window, runStart int) {
 	key := p.keyed.key
 	runStart = findRunStart(rows.rows, key)
-	// A start at a key follows the rows without one that precede the first with that key, unless ranges left them for last.
+	// A start at a key follows the rows without one that precede the first with that key, unless ranges left them for
+	// last.
 	isAtKey := key != FirstKey && p.keyed.tieCount == 0 && p.keyed.repeats == tieRepeats{}
 	for ; isAtKey && !p.plainRules.declaresTrailingNulls(); runStart++ {
 		if runStart == len(rows.rows) || !lacksKey(rows.rows[runStart]) {
@@ -249,14 +252,8 @@ func (p *mixedProof) passRows(passed *window) {
 }
 
 func (p *mixedProof) locate(rows *window) (location, error) {
-	if findKeyDecrease(rows.rows) >= 0 {
-		return missed, newLeadBackError()
-	}
 	completed, runStart := p.completeWindow(rows)
-	// A smaller key after an anchor without one is no loop if the window shows the key before the anchor, or if no
-	// consumed tie has a key.
-	index, hasKeyedTie := p.keyed.findAnchor(rows.rows[:runStart]), p.trailCount > 0 && p.trailCount < p.keyed.tieCount
-	if hasKeyedTie && index >= 0 && int64(index+1) == rows.expectedCut && !slices.ContainsFunc(rows.rows[:index], hasKey) {
+	if findKeyDecrease(rows.rows) >= 0 || p.precedesSmallerKey(rows, runStart) {
 		return missed, newLeadBackError()
 	}
 	p.selectRules(slices.ContainsFunc(rows.rows, lacksKey))
@@ -266,8 +263,10 @@ func (p *mixedProof) locate(rows *window) (location, error) {
 	isRestarted := p.keyed.repeats.restartCount != before.repeats.restartCount
 	ties := rows.rows[runStart:]
 	// Until a key follows them, the rows without one may precede a row with a smaller key.
-	if isOpen := !rows.isLast && len(ties) > 0 && !slices.ContainsFunc(ties, hasKey); isOpen && before.key != FirstKey &&
-		(isRestarted || err != nil || before.tieCount == 0 && !p.isAtRunStart(rows, runStart)) && rows.start != startAfterAnchor {
+	if isOpen := !rows.isLast && len(ties) > 0 &&
+		!slices.ContainsFunc(ties, hasKey); isOpen && before.key != FirstKey &&
+		(isRestarted || err != nil || before.tieCount == 0 && !p.isAtRunStart(rows, runStart)) &&
+		rows.start != startAfterAnchor {
 		if p.keyed = before; len(ties) > maxBufferedUnkeyedRows {
 			runStart = len(rows.rows) + 1
 		}
@@ -277,6 +276,16 @@ func (p *mixedProof) locate(rows *window) (location, error) {
 		return found, err
 	}
 	return p.completeLocation(rows, completed, found, isRestarted)
+}
+
+// precedesSmallerKey reports whether a key below that of the position follows an anchor without one. That is no loop if
+// the window shows a key before the anchor, or if no consumed tie has a key.
+func (p *mixedProof) precedesSmallerKey(rows *window, runStart int) bool {
+	if p.trailCount == 0 || p.trailCount >= p.keyed.tieCount {
+		return false
+	}
+	index := p.keyed.findAnchor(rows.rows[:runStart])
+	return index >= 0 && int64(index+1) == rows.expectedCut && !slices.ContainsFunc(rows.rows[:index], hasKey)
 }
 
 // isAtRunStart reports whether an earlier search has found that the ties start at runStart.
@@ -290,18 +299,14 @@ func (p *mixedProof) isAtRunStart(rows *window, runStart int) bool {
 // completeLocation updates the state for found, which the keyed proof has made of completed.
 func (p *mixedProof) completeLocation(rows, completed *window, found location, isRestarted bool) (location, error) {
 	start, end := findTies(completed.rows, p.keyed.key)
-	hasUnkeyedTies := p.hasUnkeyedTies || slices.ContainsFunc(rows.rows[start:end], lacksKey) || p.keyed.search.tieCount > 0
+	hasUnkeyedTies := p.hasUnkeyedTies || slices.ContainsFunc(rows.rows[start:end], lacksKey) ||
+		p.keyed.search.tieCount > 0
 	if isRestarted {
 		p.marksUnkeyed, p.trailCount, p.trailDigest = p.marksUnkeyed || hasUnkeyedTies, 0, 0
 		p.hasUnkeyedTies = p.hasUnkeyedTies && p.keyed.tieCount > 0
 	}
-	if found.outcome == outcomeMissed && p.keyed.tieCount == 0 && p.keyed.search.isWhole && start == 0 {
-		p.hasRunStart, p.runStart = true, p.lastPassed
-	}
-	if found.outcome == outcomeFound && p.keyed.tieCount == 0 { // The reader may have to read these rows again.
-		if p.hasRunStart, p.runStart = true, (rowHash{}); start > 0 {
-			p.runStart = newRowHash(rows.rows[start-1].Hash, fullHashWidth)
-		}
+	if p.keyed.tieCount == 0 {
+		p.recordRunStart(rows.rows[:start], found.outcome)
 	}
 	if found.outcome != outcomeFound || p.keyed.rules != p.fixedRules {
 		return found, nil
@@ -311,6 +316,19 @@ func (p *mixedProof) completeLocation(rows, completed *window, found location, i
 		return missed, newLeadBackError()
 	}
 	return found, nil
+}
+
+// recordRunStart keeps the last row before the ties, which the reader may have to find again. earlier holds the rows of
+// the window before them.
+func (p *mixedProof) recordRunStart(earlier []ScannedRow, result outcome) {
+	switch {
+	case result == outcomeMissed && p.keyed.search.isWhole && len(earlier) == 0:
+		p.hasRunStart, p.runStart = true, p.lastPassed
+	case result == outcomeFound && len(earlier) == 0:
+		p.hasRunStart, p.runStart = true, rowHash{}
+	case result == outcomeFound:
+		p.hasRunStart, p.runStart = true, newRowHash(earlier[len(earlier)-1].Hash, fullHashWidth)
+	}
 }
 
 func (p *mixedProof) listRepeats(rows []ScannedRow) []bool {
@@ -329,7 +347,10 @@ func (p *mixedProof) consumeRows(rows, _ []ScannedRow) {
 	if trailStart > 0 && rows[trailStart-1].Key != key {
 		key = rows[trailStart-1].Key
 		runStart := findRunStart(rows, key)
-		if p.keyed.keyedPosition, p.hasUnkeyedTies = p.keyed.moveTo(key), runStart == 0 && p.trailCount > 0; runStart == 0 {
+		if p.keyed.keyedPosition, p.hasUnkeyedTies = p.keyed.moveTo(
+			key,
+		), runStart == 0 &&
+			p.trailCount > 0; runStart == 0 {
 			p.keyed.tieCount, p.keyed.tieDigest = p.trailCount, p.trailDigest
 		}
 		rows, trailStart = rows[runStart:], trailStart-runStart
@@ -337,7 +358,12 @@ func (p *mixedProof) consumeRows(rows, _ []ScannedRow) {
 	if trailStart > 0 {
 		p.trailCount, p.trailDigest = 0, 0
 	}
-	p.trailCount, p.trailDigest = p.trailCount+int64(len(rows)-trailStart), addRowsToDigest(p.trailDigest, rows[trailStart:])
+	p.trailCount, p.trailDigest = p.trailCount+int64(
+		len(rows)-trailStart,
+	), addRowsToDigest(
+		p.trailDigest,
+		rows[trailStart:],
+	)
 	p.hasUnkeyedTies = p.hasUnkeyedTies || slices.ContainsFunc(rows, lacksKey)
 	p.hasRunStart, p.runStart, p.lastPassed = false, rowHash{}, rowHash{}
 	if p.keyed.rules = p.plainRules; p.hasUnkeyedTies {

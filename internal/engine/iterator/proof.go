@@ -9,7 +9,8 @@ type proof interface {
 	// of leading rows that precede from.endKey. If that is not all of them, the selection ends there. A reply that is
 	// read a second time is prepared again.
 	prepareRows(rows []ScannedRow, from selection) (rowCount int, _ error)
-	// leadsBack reports whether later, the first row of a reply, sorts before earlier, the last row of the previous one.
+	// leadsBack reports whether later, the first row of a reply, sorts before earlier, the last row of the previous
+	// one.
 	leadsBack(earlier, later *ScannedRow) bool
 	// locate finds the position in rows. It may move the proof back, and never moves it forward. The reader calls it on
 	// a clone, which it discards if the rows from location.firstEvidence on turn out not to be consecutive.
@@ -23,7 +24,8 @@ type proof interface {
 	precedes(row *ScannedRow) bool
 	canCompareRows() bool
 
-	// listRepeats returns nil, or for each of rows, which follow the position, whether it may have been consumed before.
+	// listRepeats returns nil, or for each of rows, which follow the position, whether it may have been consumed
+	// before.
 	listRepeats(rows []ScannedRow) []bool
 	// consumeRows moves the proof past rows, which are not empty. following holds the rows that are known after them.
 	consumeRows(rows, following []ScannedRow)

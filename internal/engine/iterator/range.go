@@ -75,10 +75,7 @@ func (k *keyRange) hasCursor() bool { return k.reader.hint.cursor.Valid || k.rea
 func newRangeIterator(first *keyedProof, start Start) (*RangeIterator, error) {
 	contract := first.rules.Contract
 	first.clampKey()
-	hint, err := decodeHint(contract, first, start)
-	if err != nil {
-		return nil, err
-	}
+	hint := decodeHint(contract, first, start)
 	if !first.liesIn(hint.from) {
 		first.resetSearch()
 		hint = getDefaultHint(first, start.RowCount)

@@ -8,7 +8,8 @@ func (s Start) GetSearchProgress(method Method) (passedRowCount, totalRowCount i
 		return 0, 0
 	}
 	totalRowCount = s.RowCount
-	if method.Class == ClassSeekable && stored.from != (selection{}) && s.Continuation.Position != "" { // The search reads only the consumed ties.
+	if method.Class == ClassSeekable && stored.from != (selection{}) &&
+		s.Continuation.Position != "" { // The search reads only the consumed ties.
 		totalRowCount, _, _ = cutVarint(s.Continuation.Position[1:])
 	}
 	return min(max(totalRowCount-stored.skip, 0), totalRowCount), totalRowCount

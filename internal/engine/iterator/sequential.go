@@ -21,7 +21,7 @@ func NewSequentialIterator(contract *Contract, start Start) (*SequentialIterator
 	if err != nil {
 		return nil, err
 	}
-	hint, err := decodeHint(contract, position, start)
+	hint := decodeHint(contract, position, start)
 	if hint.from != (selection{}) { // The source has lost its ranges.
 		position.resetSearch()
 		hint = getDefaultHint(position, start.RowCount)
@@ -29,7 +29,11 @@ func NewSequentialIterator(contract *Contract, start Start) (*SequentialIterator
 	reader := newCursorReader(contract, position, hint, start.RowCount)
 	reader.lowerBound = start.Continuation.Key
 	needsReversal := start.NeedsReversal && contract.HasKey
-	return &SequentialIterator{reader: reader, progress: Progress{LowerBound: reader.lowerBound}, needsReversal: needsReversal}, err
+	return &SequentialIterator{
+		reader:        reader,
+		progress:      Progress{LowerBound: reader.lowerBound},
+		needsReversal: needsReversal,
+	}, nil
 }
 
 // PlanReads returns further reads only for computable cursors, a second cursor, or the check of a join.

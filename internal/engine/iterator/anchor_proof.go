@@ -197,10 +197,8 @@ func (p *anchorProof) updateDetectors(rows []ScannedRow) {
 	}
 	for index := range rows {
 		if addRank(&p.maxRank, p.rowCount+int64(index), rows[index].Hash) && p.marksRows {
-			p.formerAnchor = newRowHash(
-				rows[index].Hash,
-				fullHashWidth,
-			) // A third occurrence of this row counts as a cycle.
+			// A third occurrence of this row counts as a cycle.
+			p.formerAnchor = newRowHash(rows[index].Hash, fullHashWidth)
 		}
 	}
 	p.history = p.history.addRows(rows, MaxHistoryLength)

@@ -108,10 +108,8 @@ func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start in
 		row := &batch.UnreadRows[index]
 		row.MayRepeat = row.MayRepeat || repeats != nil && repeats[row.Index]
 	}
-	if last := len(
-		batch.Rows,
-	) - 1; last > 0 && r.usesKeys() && batch.Rows[0].Key.HasValue() &&
-		batch.Rows[last].Key.HasValue() {
+	last := len(batch.Rows) - 1
+	if last > 0 && r.usesKeys() && batch.Rows[0].Key.HasValue() && batch.Rows[last].Key.HasValue() {
 		batch.Spacing = max(float64(batch.Rows[last].Key.Major-batch.Rows[0].Key.Major)/float64(last), 1)
 	}
 	return batch

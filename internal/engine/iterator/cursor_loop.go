@@ -118,10 +118,8 @@ func (r *cursorReader) reproduceJoin(
 	}
 	onReply = func(reply *Reply) (*Batch, error) {
 		sharedCount := min(len(reply.Rows), end-offset)
-		isShared, rest := haveEqualHashes(
-			reply.Rows[:sharedCount],
-			r.buffer.rows[offset:offset+sharedCount],
-		), reply.Rows[sharedCount:]
+		rest := reply.Rows[sharedCount:]
+		isShared := haveEqualHashes(reply.Rows[:sharedCount], r.buffer.rows[offset:offset+sharedCount])
 		if isShared && len(rest) > 0 && rest[0].Hash == later.reply.Rows[0].Hash {
 			return r.reproduceJoin(first, end, later, roundCount-1, then)
 		}

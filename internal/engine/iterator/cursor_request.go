@@ -223,10 +223,8 @@ func (r *cursorReader) planPrefix(read *Read) int64 {
 	if !r.contract.HasTightQuota {
 		lazySkip = min(lazySkip, maxLazySkip)
 	}
-	if prefixRows := int64(
-		read.FirstNewIndex,
-	) + newRows - r.getPlannedOverlap(); newRows > 0 &&
-		prefixRows >= lazySkip {
+	prefixRows := int64(read.FirstNewIndex) + newRows - r.getPlannedOverlap()
+	if newRows > 0 && prefixRows >= lazySkip {
 		return prefixRows
 	}
 	return 0

@@ -347,10 +347,8 @@ func (p *mixedProof) consumeRows(rows, _ []ScannedRow) {
 	if trailStart > 0 && rows[trailStart-1].Key != key {
 		key = rows[trailStart-1].Key
 		runStart := findRunStart(rows, key)
-		if p.keyed.keyedPosition, p.hasUnkeyedTies = p.keyed.moveTo(
-			key,
-		), runStart == 0 &&
-			p.trailCount > 0; runStart == 0 {
+		p.keyed.keyedPosition, p.hasUnkeyedTies = p.keyed.moveTo(key), runStart == 0 && p.trailCount > 0
+		if runStart == 0 {
 			p.keyed.tieCount, p.keyed.tieDigest = p.trailCount, p.trailDigest
 		}
 		rows, trailStart = rows[runStart:], trailStart-runStart
@@ -358,12 +356,8 @@ func (p *mixedProof) consumeRows(rows, _ []ScannedRow) {
 	if trailStart > 0 {
 		p.trailCount, p.trailDigest = 0, 0
 	}
-	p.trailCount, p.trailDigest = p.trailCount+int64(
-		len(rows)-trailStart,
-	), addRowsToDigest(
-		p.trailDigest,
-		rows[trailStart:],
-	)
+	p.trailCount += int64(len(rows) - trailStart)
+	p.trailDigest = addRowsToDigest(p.trailDigest, rows[trailStart:])
 	p.hasUnkeyedTies = p.hasUnkeyedTies || slices.ContainsFunc(rows, lacksKey)
 	p.hasRunStart, p.runStart, p.lastPassed = false, rowHash{}, rowHash{}
 	if p.keyed.rules = p.plainRules; p.hasUnkeyedTies {

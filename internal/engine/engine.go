@@ -78,11 +78,11 @@ type boundSource struct {
 }
 
 // canSeekTime reports whether a walk can start the source at any time.
-func (b *boundSource) canSeekTime() bool { return b.hasTimeRanges && b.capabilities.AllowsRanges(true) }
+func (b *boundSource) canSeekTime() bool { return b.hasTimeRanges && b.capabilities.AllowsRanges() }
 
 // lacksNullKeys reports whether the setting null_keys alone would give a walk the source's ranges.
 func (b *boundSource) lacksNullKeys() bool {
-	return b.hasTimeRanges && b.capabilities.AllowsRanges(false) && !b.canSeekTime()
+	return b.hasTimeRanges && !b.capabilities.ReadsSequentially && !b.canSeekTime()
 }
 
 // New returns an Engine over options.Sources, whose names are distinct.

@@ -19,8 +19,7 @@ const (
 // IsDeclared reports whether n is a statement that replies can contradict.
 func (n NullKeys) IsDeclared() bool { return n != NullKeysByConnector && n != NullKeysUndeclared }
 
-// AllowsRanges reports whether a walk may seek in the source by ranges. usesContract is false for a walk that began
-// before token format 6, which infers where the rows without a time are.
-func (c *Capabilities) AllowsRanges(usesContract bool) bool {
-	return !c.ReadsSequentially && (!usesContract || c.NullKeys != NullKeysUndeclared)
+// AllowsRanges reports whether a walk may seek in the source by ranges.
+func (c *Capabilities) AllowsRanges() bool {
+	return !c.ReadsSequentially && c.NullKeys != NullKeysUndeclared
 }

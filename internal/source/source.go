@@ -100,8 +100,7 @@ type PageRequest struct {
 	OmitsContent bool
 	// RetainedFields are further fields that a reduced row must hold, because the caller derives the time from them.
 	RetainedFields []string
-	// KeepsSourceOrder forbids a gateway to serve OrderSource in another order that it can seek in. A walk of token format 1
-	// sets it.
+	// KeepsSourceOrder is true if the walk began with token format 1. See NeedsFormat1Rows.
 	KeepsSourceOrder bool
 	KeyRules         KeyRules
 	// UsesContract is true if the walk began with token format 6.

@@ -82,7 +82,7 @@ func (c *Contract) GetMaxParallelReads() int {
 
 // AllowsRanges reports whether the stream may seek by ranges.
 func (c *Contract) AllowsRanges() bool {
-	return c.RangePushdown != query.PushdownNone && c.Capabilities.AllowsRanges(true)
+	return c.RangePushdown != query.PushdownNone && c.Capabilities.AllowsRanges()
 }
 
 // CanSelectNullKeys reports whether a filter can select the rows without a key.

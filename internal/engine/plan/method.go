@@ -31,12 +31,12 @@ func GetTimeOrdering(order source.Order) source.Ordering {
 // ListMethods returns the ways in which connector can serve order in a new walk, best first. Any order of the source
 // serves OrderSource.
 func ListMethods(connector source.Connector, order source.Order) []iterator.Method {
-	return ListWalkMethods(connector, order, true, false)
+	return ListWalkMethods(connector, order, false)
 }
 
-// ListWalkMethods is ListMethods for a walk with this Plan.UsesContract and Plan.ReadsSequentially.
-func ListWalkMethods(connector source.Connector, order source.Order, usesContract, readsSequentially bool) []iterator.Method {
-	methods := listMethods(connector, order, !readsSequentially && new(connector.Capabilities()).AllowsRanges(usesContract))
+// ListWalkMethods is ListMethods for a walk with this Plan.ReadsSequentially.
+func ListWalkMethods(connector source.Connector, order source.Order, readsSequentially bool) []iterator.Method {
+	methods := listMethods(connector, order, !readsSequentially && new(connector.Capabilities()).AllowsRanges())
 	return slices.DeleteFunc(methods, func(method iterator.Method) bool { return readsSequentially && method.Class == iterator.ClassSeekable })
 }
 

@@ -35,7 +35,7 @@ type Plan struct {
 	HasAllSources bool
 	// IsFormat1 is true if the walk began with token format 1, whose grammar and row order it keeps.
 	IsFormat1 bool
-	// UsesContract is true if the walk began with token format 6 or later, and so relies on source.Capabilities.NullKeys.
+	// UsesContract is true if the walk began with token format 6 or later, and so asks its connectors for the sort keys of a contract.
 	UsesContract bool
 	// ReadsSequentially is true if the walk reads every source as with source.Capabilities.ReadsSequentially.
 	ReadsSequentially bool
@@ -139,7 +139,7 @@ func (p *Plan) buildSource(input Input) Source {
 	})
 
 	var candidates []Source
-	for _, method := range ListWalkMethods(input.Connector, p.GetSourceOrder(), p.UsesContract, p.ReadsSequentially) {
+	for _, method := range ListWalkMethods(input.Connector, p.GetSourceOrder(), p.ReadsSequentially) {
 		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
 		candidate.setMethod(method, &used)
 		candidate.FormatHash = p.hashFormat(&candidate, &used)

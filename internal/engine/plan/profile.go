@@ -126,7 +126,7 @@ func (p *Profile) addMethods(connector source.Connector, order source.Order) {
 		methods = methods[index:]
 	}
 	selected := []iterator.Method{methods[0]}
-	if sequential := ListWalkMethods(connector, order, true, true); len(sequential) > 0 && sequential[0] != methods[0] {
+	if sequential := ListWalkMethods(connector, order, true); len(sequential) > 0 && sequential[0] != methods[0] {
 		selected = append(selected, sequential[0])
 	}
 	for _, method := range selected {

@@ -30,7 +30,7 @@ func (p *Plan) ListRenewals(index int, connector source.Connector, isRepositione
 		class := candidate.Method.Class
 		return class != iterator.ClassKeyset && (p.IsFormat1 && class != iterator.ClassUnordered || isRepositioned && class != iterator.ClassSeekable)
 	})
-	if len(renewals) == 0 || isRepositioned && (!CanSeekTime(connector) || !capabilities.AllowsRanges(p.UsesContract)) {
+	if len(renewals) == 0 || isRepositioned && (!CanSeekTime(connector) || !capabilities.AllowsRanges()) {
 		return nil, errors.New("it no longer applies a range on time")
 	}
 	return renewals, nil

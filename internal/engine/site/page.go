@@ -90,7 +90,7 @@ func openPageReader(ctx context.Context, connector source.Connector, request *so
 			MaxFileMemoryBytes: request.MaxFileMemoryBytes, MaxFileBytes: request.MaxFileBytes, MaxTextBytes: request.MaxTextBytes,
 		},
 	}
-	methods := plan.ListWalkMethods(connector, request.Order, true, request.ReadsSequentially)
+	methods := plan.ListWalkMethods(connector, request.Order, request.ReadsSequentially)
 	index := slices.IndexFunc(methods, func(method iterator.Method) bool { return method.Order == request.Order })
 	definition.Method = methods[max(index, 0)]
 	definition.Capabilities.ReadsSequentially = request.ReadsSequentially

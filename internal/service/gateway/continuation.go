@@ -57,7 +57,7 @@ func (s *siteStream) selectMethod(connector source.Connector) iterator.Method {
 	if method, exists := findMethod(connector, planned, planned.Class); exists {
 		return method
 	}
-	return plan.ListWalkMethods(connector, planned.Order, s.asked.UsesContract, s.asked.ReadsSequentially)[0]
+	return plan.ListWalkMethods(connector, planned.Order, s.asked.ReadsSequentially)[0]
 }
 
 // findMethod returns the method of class that gives the order of planned. In a time order, any source can continue from a key.

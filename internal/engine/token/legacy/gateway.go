@@ -134,9 +134,9 @@ func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position,
 		decoded.tieCount, decoded.anchor = stored.tieCount, stored.anchor
 		decoded.discardTrends()
 	}
-	shortener, canShorten := source.As[source.CursorShortener](u.Connector)
-	if canShorten && start.Method.Class == iterator.ClassKeyset && decoded.hint != nil {
-		decoded.hint.cursor.Value = shortener.ExpandCursor(start.Method.Order, decoded.hint.cursor.Value)
+	expander, canExpand := source.As[source.CursorExpander](u.Connector)
+	if canExpand && start.Method.Class == iterator.ClassKeyset && decoded.hint != nil {
+		decoded.hint.cursor.Value = expander.ExpandCursor(start.Method.Order, decoded.hint.cursor.Value)
 	}
 	if u.isGateway() {
 		start.Continuation, start.Method = decoded.convertForGateway(&start.Method, 0), u.selectMethod(start.Method)

@@ -2,11 +2,13 @@ package engine
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
@@ -97,5 +99,15 @@ func TestWalkPassesALongRunThatChangesDuringEveryPass(t *testing.T) {
 	t.Run("3 passes", func(t *testing.T) { checkWalkAcrossReplacedTies(t, 3) })
 	t.Run("256 passes", func(t *testing.T) {
 		knownbug.Run(t, "change their order between requests", func(t *testing.T) { checkWalkAcrossReplacedTies(t, 256) })
+	})
+}
+
+// The cursor that follows a reply shares no row with it, and the start of the range still lies within one reply.
+func TestResumeInsideARunThatOutgrowsItsRangeTakesOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := openSpec(t, &federation.Spec{SourceCount: 1, Defaults: federation.Settings{"tie_rows": 260, "max_page_size": 64}})
+		searched := newDefaultSearch("*", api.OrderInterleave)
+		searched.PageSize = 10
+		require.Zero(t, opened.measureWalk(t, searched, 30).getSlowShare())
 	})
 }

@@ -39,6 +39,12 @@ All figures are counts on a simulated clock, against ee9c3372, before [the horiz
 | A keyset position with a count and an anchor only | An unread row that replaced a deleted one before the anchor was lost, in a token without the cursor. It has a digest again. |
 | Rows without a time are the trailing segment of every keyset | A partitioned REST source reports a refused mailbox by such a row, in the middle of its stream. A marked one now stays where it is. |
 
+## Late pages inside runs of ties
+
+Once a run exceeded 32 consumed ties, the next page first fetched a cursor and then its rows. It now reads the run from its start once more if one reply holds that, and
+gets the cursor beside it. In the interleave of 18 sources with runs of 260 and 1,700 ties, the late pages fell from 8.3% to 4.0% of 897, and none of the rest is due to a
+seekable source. Fetching the cursor a page earlier took those of `oldest` only from 1.2% to 1.0%, and was not kept.
+
 ## The second requests that remain
 
 A next page of an uneven time order sends 6.7 requests, of which 0.68 are parallel ranges beyond a full reply, 0.25 follow-ups, and 0.41 second requests that move an

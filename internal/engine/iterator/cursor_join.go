@@ -89,6 +89,11 @@ func (r *cursorReader) overlapNextReply() bool {
 		r.startRead()
 		return true
 	}
+	// One reply can hold the consumed rows and the new ones, and the prefix then moves the cursor beside it.
+	if !r.hasNewRows && hint.skip+r.needed.missingRows <= r.getMaxLimit() && hint.estimates.shortReplyCountdown == 0 {
+		r.startRead()
+		return true
+	}
 	_, _ = r.await(
 		r.newRead(hint.cursor, max(passedCount-hint.estimates.earlyMargin, (passedCount+1)/2)),
 		func(passed *Reply) (*Batch, error) {

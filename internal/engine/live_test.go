@@ -124,6 +124,7 @@ func TestLiveSources(t *testing.T) {
 	}
 	runOnFakeClock(t, "a first time while the first row is probed", func(t *testing.T) { checkLiveWalk(t, 32000706) })
 	runOnFakeClock(t, "a deleted tie among many", func(t *testing.T) { checkLiveWalk(t, 900031) })
+	runOnFakeClock(t, "a loose range that ends after its first reply", func(t *testing.T) { checkLiveWalk(t, 7000057) })
 	runOnFakeClock(t, "a deleted tie in a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 42005861) })
 	runOnFakeClock(t, "arrivals while the rows without a time begin", func(t *testing.T) { checkLiveWalk(t, 41006972) })
 	runOnFakeClock(t, "a backfill before the only consumed tie of a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 70013878) })

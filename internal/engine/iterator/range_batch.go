@@ -119,7 +119,7 @@ func (r *RangeIterator) passEndOfRanges(head *keyRange, next *rangeBatch) {
 	current := keyedProof{keyedPosition: r.position, rules: r.rules}
 	next.IsUnverified = next.IsUnverified || r.checks.resultCap != nil && r.checks.resultCap.isUndecided
 	switch {
-	case r.mayBeCapped(head) && current.canReopen(): // A range starts a new result.
+	case head.reader.hasNewRows && r.mayBeCapped(head) && current.canReopen(): // A range starts a new result.
 	case !next.isRanged || !current.mayHaveTail():
 		r.forgetAbsentTail(next.Batch)
 		return

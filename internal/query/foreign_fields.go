@@ -31,6 +31,8 @@ var equivalentsByForeignField = buildFieldEquivalents([][3]string{
 	{"olderthan", "", "write time<2024-03-01"},
 	{"newerthan", "", "write time>2024-03-01"},
 	{"created modified lastmodifiedtime datesent datereceived sentdate receiveddate timestamp", "", "write time:2024-03-01"},
+	{"kind itemclass", "", "write source:NAME for the rows of a source"},
+	{"conversationid threadid", "thread", ""},
 	{"exists", "", "write field:* for the rows with any value"},
 })
 

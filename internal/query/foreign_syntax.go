@@ -35,6 +35,7 @@ var foreignConstructs = []struct {
 	{compileConstruct(`(?i:(xfirstword|xlastword))` + wordEndSyntax), `write regex("^\W*word") for the first word of a text, or regex("word\W*$") for the last`},
 	{compileConstruct(`(?i:(andany))` + wordEndSyntax), "results are not ranked, so leave out the optional terms"},
 	{compileConstruct(`(\p{Sc}?[\d.,]*\d(?:~~|\.\.)\p{Sc}?\d[\d.,]*)` + wordEndSyntax), "write amount>=low amount<=high for a number field, or (a OR b)"},
+	{compileConstruct(`(\pL{2,}~)` + wordEndSyntax), "there is no stemming or fuzzy search; write the stem with *, as in appl*"},
 	{compileConstruct(`(\pL{2,}&)` + wordEndSyntax), "there is no thesaurus; " + eitherHint},
 	{compileConstruct(`(\pL*%%+\pL+|\pL{2,}#\pL{1,2}|\pL{2,}\$\d)` + wordEndSyntax), wildcardHint},
 	{compileConstruct(`([\d-]*\d-?==[=\d-]*|==[=-]*\d[=\d-]*)` + wordEndSyntax), `write \d for each =, as in regex("\b555-\d{4}\b")`},

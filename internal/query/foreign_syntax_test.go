@@ -25,6 +25,8 @@ var foreignQueriesByHint = map[string][]string{
 	"first word of a text":     {"x w/10 xfirstword", "(xlastword w/5 x)"},
 	"not ranked":               {"apple andany pear", "cat XRANK(cb=100) dog"},
 	"amount>=low":              {"apple w/5 12~~17", "$50..$100"},
+	"a NOT (a W/5 b)":          {"apple NOT w/5 pear"},
+	"no stemming":              {"apply~ w/5 loan"},
 	"thesaurus":                {"fast&"},
 	"? for one character":      {"ba%%nana", "wom#n", "fraud$3"},
 	`\d for each =`:            {"555-===-===="},

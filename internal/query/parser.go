@@ -242,6 +242,9 @@ func (p *parser) parseNot(current scope, operator string) (node, error) {
 	if err := p.consumeOperator(operator); err != nil {
 		return node{}, err
 	}
+	if length := p.peekProximity().length; p.isNewQuery && length > 0 && operator == "NOT" {
+		return node{}, p.failForeign("NOT "+p.getRest()[:length], "write a NOT (a W/5 b) for the rows in which no a is near b")
+	}
 	current.isNegated = !current.isNegated
 	operand, err := p.parseUnary(current)
 	if err == nil && p.isNewQuery && p.isTermContinued() {

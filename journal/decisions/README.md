@@ -37,6 +37,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [load-generator](load-generator.md) | A load generator that does not distort the p99 |
 | [loop-guards](loop-guards.md) | Loop guards |
 | [markup-in-fields](markup-in-fields.md) | Markup in the fields of a source |
+| [matter-terms](matter-terms.md) | People, samples, expressions and productions |
 | [navigation](navigation.md) | Counts, start times and the previous page |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
@@ -69,6 +70,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [source-transport](source-transport.md) | Transport to native sources |
 | [store-term-lists](store-term-lists.md) | Lists of 20 to 200 terms in PostgreSQL and OpenSearch |
 | [store-values](store-values.md) | Values and rows that PostgreSQL and OpenSearch lost |
+| [term-report](term-report.md) | The term report is one filter |
 | [text-extraction](text-extraction.md) | Text of files |
 | [time-orders](time-orders.md) | Time orders |
 | [token-layout](token-layout.md) | Token layout |

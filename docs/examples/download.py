@@ -1,0 +1,79 @@
+#!/usr/bin/env python3
+"""Appends every row of a search to a JSON Lines file. After any interruption, run it again to resume.
+
+usage: download.py QUERY OUTPUT
+"""
+
+import http.client
+import json
+import os
+import random
+import sys
+import time
+import urllib.error
+import urllib.request
+
+SERVER = os.environ.get("FEDSEARCH_SERVER", "http://127.0.0.1:8080")
+MAX_ATTEMPT_COUNT = 8
+
+
+def fetch_page(body):
+    """Every request is safe to repeat, and an error never invalidates its token."""
+    request = urllib.request.Request(SERVER + "/v1/search", json.dumps(body).encode(), {"Content-Type": "application/json"})
+    if token := os.environ.get("FEDSEARCH_BEARER_TOKEN"):
+        request.add_header("Authorization", "Bearer " + token)
+    for attempt in range(MAX_ATTEMPT_COUNT):
+        delay = 0.2 * 2**attempt
+        try:
+            with urllib.request.urlopen(request, timeout=300) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            failure = error.read().decode(errors="replace")
+            if error.code < 500 and error.code != 429:
+                break
+            retry_after = error.headers.get("Retry-After", "")
+            delay += int(retry_after) if retry_after.isdigit() else 0
+        except (OSError, http.client.HTTPException) as error:
+            failure = str(error)
+        time.sleep(delay * random.uniform(1, 2))
+    sys.exit(failure)
+
+
+def save_checkpoint(path, checkpoint):
+    with open(path + ".new", "w") as file:
+        json.dump(checkpoint, file)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(path + ".new", path)
+
+
+def download(query, output_path):
+    checkpoint_path = output_path + ".checkpoint"
+    checkpoint = {"query": query, "request": {"query": query, "page_size": 1000}, "byte_count": 0}
+    if os.path.exists(checkpoint_path):
+        with open(checkpoint_path) as file:
+            checkpoint = json.load(file)
+    elif os.path.exists(output_path):
+        sys.exit(f"{output_path} exists and has no checkpoint")
+    byte_count = os.path.getsize(output_path) if os.path.exists(output_path) else 0
+    if checkpoint["query"] != query or byte_count < checkpoint["byte_count"]:
+        sys.exit(f"{checkpoint_path} belongs to another query or file")
+    save_checkpoint(checkpoint_path, checkpoint)
+    with open(output_path, "ab") as output:
+        output.truncate(checkpoint["byte_count"])  # The rows after the checkpoint come again.
+        while True:
+            page = fetch_page(checkpoint["request"])
+            output.writelines(json.dumps(row).encode() + b"\n" for row in page["rows"])
+            output.flush()
+            os.fsync(output.fileno())
+            if "next_page_token" not in page:  # A page may be short or empty before the end.
+                break
+            checkpoint.update(request={"page_token": page["next_page_token"]}, byte_count=os.path.getsize(output_path))
+            save_checkpoint(checkpoint_path, checkpoint)
+    os.remove(checkpoint_path)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    download(*sys.argv[1:])

@@ -286,7 +286,8 @@ func (l *anchorLocator) mayHavePassedRows(index int) bool {
 func (l *anchorLocator) locateShiftedAnchor(cut int) (_ location, isDecided bool) {
 	maxFollowingCount := min(l.getShift(cut)-l.rowCount, l.contract.getNearbyRows())
 	switch {
-	case l.wasReached, int64(len(l.rows)-cut) >= maxFollowingCount, l.hasOrderOfInsertions(cut):
+	// A move of all consumed rows changes the first one, and the rows that a loop has repeated add to the shift.
+	case l.wasReached, l.hasSameStart, int64(len(l.rows)-cut) >= maxFollowingCount, l.hasOrderOfInsertions(cut):
 		return l.accept(cut), true
 	case !l.isLast:
 		return l.needRows(cut), true

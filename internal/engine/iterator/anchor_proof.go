@@ -21,6 +21,8 @@ type anchorProof struct {
 	hasPassedSuccessor, hasPassedCandidate bool
 	// hasRejectedAnchor is true if it has found the anchor beside other rows, which its next windows may lack.
 	hasRejectedAnchor bool
+	// hasSameStart is true if it has started with the same first row as the walk.
+	hasSameStart bool
 }
 
 // decodeAnchorProof returns the proof of stored, which has KindKeyless or only a key.
@@ -50,13 +52,15 @@ func (p *anchorProof) codeSearch(codec *bitstream.Codec) {
 	codec.CodeBool(&p.hasPassedSuccessor)
 	codec.CodeBool(&p.hasPassedCandidate)
 	codec.CodeBool(&p.hasRejectedAnchor)
+	codec.CodeBool(&p.hasSameStart)
 }
 
 func (p *anchorProof) resetSearch() {
-	p.hasPassedSuccessor, p.hasPassedCandidate, p.hasRejectedAnchor = false, false, false
+	p.hasPassedSuccessor, p.hasPassedCandidate, p.hasRejectedAnchor, p.hasSameStart = false, false, false, false
 }
 
 func (p *anchorProof) passRows(passed *window) {
+	p.hasSameStart = p.hasSameStart || passed.start == startOfSelection && p.firstRow.matches(&passed.rows[0])
 	p.hasPassedSuccessor = p.hasPassedSuccessor || p.isSuccessorAmong(passed.rows, passed.expectedCut)
 	p.hasPassedCandidate = p.hasPassedCandidate || p.candidate.find(passed.rows) >= 0
 }

@@ -178,13 +178,12 @@ func (p *keyedProof) isBeforeAnchor(row *ScannedRow) bool {
 	return p.lastID != "" && p.isIDBefore(row.ID, p.lastID)
 }
 
-// leadsBack leaves a row in the wrong segment to locate, which names the setting. So it does with a tie that breaks an
-// order which few rows have confirmed.
+// leadsBack leaves a row in the wrong segment to locate, which names the setting.
 func (p *keyedProof) leadsBack(earlier, later *ScannedRow) bool {
 	if later.Key != earlier.Key {
 		return later.Key.Compare(earlier.Key) < 0 && later.Key.HasValue() && earlier.Key.HasValue()
 	}
-	return (later.Key != p.key || p.tieCount >= minOrderedTies) && p.isIDBefore(later.ID, earlier.ID)
+	return p.isIDBefore(later.ID, earlier.ID)
 }
 
 func (p *keyedProof) getSelection() (_ selection, consumedCount int64) {

@@ -148,3 +148,13 @@ func GetKeyAfter(key Key, isDescending bool) (_ Key, exists bool) {
 	}
 	return key.GetSuccessor(), true
 }
+
+// getEarlyTimeKey returns a key that precedes ordinary times in the order of the stream, and whose year every API
+// accepts.
+func getEarlyTimeKey(isDescending bool) Key {
+	year := 1980
+	if isDescending {
+		year = 2038
+	}
+	return NewTimeKey(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC), isDescending)
+}

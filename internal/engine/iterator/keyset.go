@@ -71,8 +71,9 @@ func (k *KeysetIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	if err := k.checkCursors(reply); err != nil {
 		return nil, err
 	}
-	cut, isFound := 0, true
+	cut := 0
 	if k.missingCount > 0 {
+		var isFound bool
 		if cut, isFound = k.locate(reply); !isFound {
 			return k.newSearchBatch(), nil
 		}

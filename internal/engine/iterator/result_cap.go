@@ -42,7 +42,7 @@ func (c *resultCapCheck) findLaterRow(finish func(probeResult) error) {
 	first := Read{StartKey: last.Key}
 	switch {
 	case !last.Key.HasValue():
-		first.StartKey = c.contract.getEarlyTimeKey()
+		first.StartKey = getEarlyTimeKey(c.contract.Ordering.IsDescending)
 	case !c.comparesTies:
 		first.StartKey = last.Key.GetSuccessor()
 	}

@@ -1,23 +1,9 @@
 package iterator
 
-import (
-	"time"
-
-	"github.com/fedsearch/fedsearch/internal/query"
-)
+import "github.com/fedsearch/fedsearch/internal/query"
 
 // maxSegmentCheckCount bounds the attempts of a check during each of which the source has changed.
 const maxSegmentCheckCount = 4
-
-// getEarlyTimeKey returns a key that precedes ordinary times in the order of the stream, and whose year every API
-// accepts.
-func (c *Contract) getEarlyTimeKey() Key {
-	year := 1980
-	if c.Ordering.IsDescending {
-		year = 2038
-	}
-	return NewTimeKey(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC), c.Ordering.IsDescending)
-}
 
 // readLastNullRow reads the last row of the stream, or with a filter the last one without a key. The source's own order
 // has no reverse, so there it reads the first of those.
@@ -76,7 +62,7 @@ func (p *prober) findKeyAfterNullRows(read *Read, reply *Reply, lastKey Key, fin
 	p.findRow(next, p.contract.Capabilities.MaxPageSize, isKeyed, func(later probeResult) error {
 		ranged := Read{StartKey: lastKey.GetSuccessor(), Limit: 1}
 		if !lastKey.HasValue() {
-			ranged.StartKey = p.contract.getEarlyTimeKey()
+			ranged.StartKey = getEarlyTimeKey(p.contract.Ordering.IsDescending)
 		}
 		if later.isFound || later.isEnded || !canUseRange {
 			return finish(later.isFound)

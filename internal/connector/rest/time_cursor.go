@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// The highest bit of offsetWidth holds timeCursor.followsUntimedRow.
+	// The two highest bits of offsetWidth hold timeCursor.followsUntimedRow and marksUntimedRows.
 	secondsWidth, nanosecondsWidth, idHashWidth, offsetWidth = 39, 30, 32, 27
 	tieSetWidth, successorWidth                              = 63, 31
 	// A cursor has minTimeCursorBytes unless other rows share its time.
@@ -40,6 +40,8 @@ type timeCursor struct {
 	anchorHash uint32
 	// followsUntimedRow is true if that row has no time and was read by offsets. A declaration would rank it elsewhere.
 	followsUntimedRow bool
+	// marksUntimedRows is true once such an anchor has left its run, so that any later run may hold consumed rows.
+	marksUntimedRows bool
 
 	hasTieSet bool
 	consumed  tieSet
@@ -88,7 +90,8 @@ func (t timeCursor) encode() []byte {
 	writer.WriteBits(uint64(t.time.Nanosecond()), nanosecondsWidth)
 	writer.WriteBits(uint64(t.anchorHash), idHashWidth)
 	writer.WriteBool(t.followsUntimedRow)
-	writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-1)-1)), offsetWidth-1)
+	writer.WriteBool(t.marksUntimedRows)
+	writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-2)-1)), offsetWidth-2)
 	if t.isAnchorOnly() {
 		return writer.Finish()
 	}
@@ -121,7 +124,8 @@ func decodeTimeCursor(text string) (timeCursor, error) {
 		time:              time.Unix(int64(reader.ReadBits(secondsWidth))-secondsBias, int64(reader.ReadBits(nanosecondsWidth))).UTC(),
 		anchorHash:        uint32(reader.ReadBits(idHashWidth)),
 		followsUntimedRow: reader.ReadBool(),
-		offset:            int64(reader.ReadBits(offsetWidth - 1)),
+		marksUntimedRows:  reader.ReadBool(),
+		offset:            int64(reader.ReadBits(offsetWidth - 2)),
 	}
 	if len(text) == minTimeCursorBytes {
 		return decoded, nil

@@ -73,6 +73,7 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 			return c.buildTimeBatch(ctx, request, window, selected)
 		case selected.retry != nil && !mayBeLast:
 			selected.retry.followsUntimedRow = window.position.followsUntimedRow
+			selected.retry.marksUntimedRows = window.position.marksUntimedRows
 			return &batch{next: source.NewCursor(string(selected.retry.encode()))}, nil
 		case read.isFull && sent.limit < c.maxPageSize && !read.hasLoweredLimit:
 			// Ties in no order can be enumerated only within one reply.

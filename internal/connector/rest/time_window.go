@@ -101,6 +101,9 @@ func (w *timeWindow) selectEntries() (selection, error) {
 	w.marksUnstatedTimes = w.position.consumed.contains(reorderedRowHash) || w.hasMemberAfterAnchor(start, end)
 	// Only an earlier row proves that deletions have not moved rows of the run to before the offset.
 	hasRunStart := start > 0 || position.offset == 0
+	if position.followsUntimedRow && position.anchorHash != 0 && hasRunStart && w.endsRun(end) {
+		w.position.marksUntimedRows = position.marksUntimedRows || w.findAnchor(start, end) < 0
+	}
 	isLong := end-start > w.maxShortRun
 	if moved, isNeeded := w.seekRunStart(position, start, end); isNeeded {
 		return moved, nil
@@ -333,7 +336,7 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 		added := w.buildEntry(index, cursor)
 		if index == end-1 && row.hasStatedTime && hasFourDigitYear(row.time) {
 			afterRun := newCursorAfter(row.time, w.direction)
-			afterRun.offset = cursor.offset
+			afterRun.offset, afterRun.marksUntimedRows = cursor.offset, w.position.marksUntimedRows
 			added.cursor = afterRun.encode()
 		}
 		entries = append(entries, added)
@@ -348,6 +351,7 @@ func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
 	cursor.anchorHash = cmp.Or(cursor.anchorHash, uint32(row.idHash))
 	cursor.restartCount = w.getRestartCount(index)
 	cursor.followsUntimedRow = w.isSequential && !row.hasStatedTime
+	cursor.marksUntimedRows = w.position.marksUntimedRows
 	if w.readsByOffset(row.time) && cursor.successorHashes == [2]uint32{} { // The next reply must hold a row before the run.
 		start, _ := w.findRun(row.time)
 		cursor.offset = max(w.offset+int64(w.findStatedTime(start)-tieOverlap), 0)
@@ -355,7 +359,8 @@ func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
 	// No row before it in its run states the time, so it may belong to an earlier run.
 	previous := w.findStatedTime(index + 1)
 	hasUnknownRun := hasFourDigitYear(row.time) && (previous < 0 && w.position.offset == 0 || previous >= 0 && !w.rows[previous].time.Equal(row.time))
-	mayRepeat := cursor.restartCount > 0 || hasUnknownRun || w.marksUnstatedTimes && !row.hasStatedTime
+	mayRepeat := cursor.restartCount > 0 || hasUnknownRun ||
+		(w.marksUnstatedTimes || cursor.marksUntimedRows) && !row.hasStatedTime
 	return entry{item: row.item, time: row.time, cursor: cursor.encode(), mayRepeat: mayRepeat}
 }
 

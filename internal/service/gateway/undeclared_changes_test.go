@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -16,7 +17,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // changingRow is sorted by its second. Without hasTime it is sent without a time, and no range returns it.
@@ -88,23 +88,54 @@ func readChangingRows(t *testing.T, node *engine.Engine, request api.SearchReque
 }
 
 func TestTrailingRowsOfAnUndeclaredSourceStayMarkedAfterArrivals(t *testing.T) {
-	knownbug.Run(t, "row 101 is repeated without the mark", func(t *testing.T) {
-		const lastSecond = 1 << 30
-		changing := &changingAPI{rows: []changingRow{{100, 0, true}, {101, lastSecond, false}, {102, 10, true}, {103, 20, true}, {104, 30, true}}}
-		node := newEngine(t, changing.serve(t, "time"))
-		isDelivered := map[string]bool{}
-		for _, row := range readChangingRows(t, node, api.SearchRequest{Query: "*", PageSize: new(2)}, func(pageCount int) {
-			switch pageCount {
-			case 2:
-				changing.addRows(changingRow{1001, lastSecond, false}, changingRow{1002, lastSecond, false})
-			case 3:
-				changing.addRows(changingRow{1004, 300, true}, changingRow{1005, 10, true}, changingRow{1006, 55, true})
-			}
-		}) {
-			require.True(t, row.MayRepeat || !isDelivered[row.ID], "row %s is repeated without the mark", row.ID)
-			isDelivered[row.ID] = true
+	const lastSecond = 1 << 30
+	changing := &changingAPI{rows: []changingRow{{100, 0, true}, {101, lastSecond, false}, {102, 10, true}, {103, 20, true}, {104, 30, true}}}
+	node := newEngine(t, changing.serve(t, "time"))
+	isDelivered := map[string]bool{}
+	for _, row := range readChangingRows(t, node, api.SearchRequest{Query: "*", PageSize: new(2)}, func(pageCount int) {
+		switch pageCount {
+		case 2:
+			changing.addRows(changingRow{1001, lastSecond, false}, changingRow{1002, lastSecond, false})
+		case 3:
+			changing.addRows(changingRow{1004, 300, true}, changingRow{1005, 10, true}, changingRow{1006, 55, true})
 		}
-	})
+	}) {
+		require.True(t, row.MayRepeat || !isDelivered[row.ID], "row %s is repeated without the mark", row.ID)
+		isDelivered[row.ID] = true
+	}
+}
+
+func TestRandomArrivalsAmongRowsWithoutATimeLeaveNoRepeatUnmarked(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			random, changing := rand.New(rand.NewPCG(seed, 1)), &changingAPI{}
+			addRandomRows := func(rowCount int) {
+				for range rowCount {
+					row := changingRow{100 + len(changing.rows), random.IntN(40) * 10, random.IntN(2) == 0}
+					if !row.hasTime && random.IntN(2) == 0 {
+						row.second = 1 << 30
+					}
+					changing.addRows(row)
+				}
+			}
+			initialCount := 3 + random.IntN(12)
+			addRandomRows(initialCount)
+			node := newEngine(t, changing.serve(t, []string{"time", "offset"}[seed%2]))
+			request, isDelivered := api.SearchRequest{Query: "*", PageSize: new(1 + random.IntN(3))}, map[string]bool{}
+			for _, row := range readChangingRows(t, node, request, func(pageCount int) {
+				if pageCount < 8 {
+					addRandomRows(random.IntN(3))
+				}
+			}) {
+				require.True(t, row.MayRepeat || !isDelivered[row.ID], "row %s is repeated without the mark", row.ID)
+				isDelivered[row.ID] = true
+			}
+			for index := range initialCount {
+				require.True(t, isDelivered[strconv.Itoa(100+index)], "row %d is lost", 100+index)
+			}
+		})
+	}
 }
 
 func TestSequentialSourceThatHidesItsTimesLosesNoRowAfterArrivals(t *testing.T) {

@@ -72,4 +72,7 @@ possible matches. A first limit of four blocks before a page break had lost two 
 A wrong guess now costs a marked row and no longer a lost one, so the guards against guesses are gone: `C:\temp` is a possible match for
 `emp`. A party with only a name is a possible match for every address, so such mail appears, marked, in every search for one.
 
-The lattice of a window is not charged to the memory account. It takes up to about 60 MB at the bound on its alternatives.
+At first the lattice of a window was not charged to the memory account, took up to about 60 MB at its bound of 100,000 alternatives, and a field ran for
+2 to 4 s whatever the context. Charging alone would let one hostile mail fail every page on a small node. So a window now halves until it has at most 12,000
+alternatives, a `match.Guard` charges 600 bytes for each, and it tests the context before each window. The text fields of a REST row, and the readings that a
+node receives, have the same bound and no guard.

@@ -90,7 +90,13 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 			if err != nil {
 				return err
 			}
-			matchedNames[index] = r.reduceTexts(&results[index], &readings[index], draft.owner.capabilities.MaxRowBytes)
+			guard := match.NewGuard(ctx, r.extractor.Memory)
+			matchedNames[index] = r.reduceTexts(guard, &results[index], &readings[index], draft.owner.capabilities.MaxRowBytes)
+			if guard.Err() != nil && ctx.Err() != nil {
+				return httpsource.NewTimeoutError()
+			} else if guard.Err() != nil {
+				return guard.Err()
+			}
 			byteCount := 0
 			for _, text := range results[index].Texts {
 				byteCount += 3 * len(text.Text) // The text, its JSON and the row.
@@ -122,18 +128,19 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 
 // reduceTexts replaces the texts of result by what a row needs of them, so that the long ones are freed before the row
 // is complete. It returns the names of those that hold a term of the query.
-func (r *rowReader) reduceTexts(result *extract.Result, readings *match.Readings, maxRowBytes int) (matchedNames []string) {
+func (r *rowReader) reduceTexts(guard *match.Guard, result *extract.Result, readings *match.Readings, maxRowBytes int) (matchedNames []string) {
 	var texts []reading.Text
 	for _, text := range result.Texts {
 		texts = append(texts, text.GetReadings())
 	}
 	member := rowfit.NewContent(email.FieldAttachmentText, texts...)
+	member.Guard = guard
 	member.AddReadings(readings, r.residual)
 	for _, index := range member.FindMatchingValues(r.residual) {
 		matchedNames = append(matchedNames, result.Texts[index].Name)
 	}
 	result.Texts = nil
-	for _, text := range rowfit.ReduceTexts(email.FieldAttachmentText, member.Values, maxRowBytes, r.residual) {
+	for _, text := range member.ReduceValues(maxRowBytes, r.residual) {
 		result.Texts = append(result.Texts, extract.Text{Text: strings.Clone(text)})
 	}
 	return matchedNames

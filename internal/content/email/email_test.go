@@ -33,7 +33,7 @@ func buildRow(t testing.TB, raw string, maxRowBytes int, residual query.Filter) 
 	content, err := message.Extract(readPlainText)
 	require.NoError(t, err)
 	date, _ := ParseDate(message.Header)
-	document := rowfit.Document{ID: "1", Time: date, Members: append(message.ListHeaderMembers(), content.ListMembers(residual)...)}
+	document := rowfit.Document{ID: "1", Time: date, Members: append(message.ListHeaderMembers(), content.ListMembers(residual, nil)...)}
 	var row record.Record
 	require.NoError(t, document.BuildRow(&row, maxRowBytes, residual))
 	return &row

@@ -7,6 +7,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
 // The members of a row, besides those of AddressFields.
@@ -83,8 +84,8 @@ func (p *Part) findCharset() string {
 }
 
 // ListMembers returns the members of a row that come from the body. residual is the filter that the caller applies
-// to the row: FieldMatchedAttachments names the attachments that hold one of its terms.
-func (c *Content) ListMembers(residual query.Filter) []rowfit.Member {
+// to the row: FieldMatchedAttachments names the attachments that hold one of its terms. guard may be nil.
+func (c *Content) ListMembers(residual query.Filter, guard *match.Guard) []rowfit.Member {
 	var texts []reading.Text
 	for _, attachment := range c.Attachments {
 		texts = append(texts, attachment.GetReadings())
@@ -92,6 +93,8 @@ func (c *Content) ListMembers(residual query.Filter) []rowfit.Member {
 	text := rowfit.NewContent(FieldText, reading.Text{Value: c.Text, Alternatives: c.Alternatives})
 	text.IsScalar = true
 	attachmentText := rowfit.NewContent(FieldAttachmentText, texts...)
+	links := rowfit.NewContent(FieldLinks, c.Links...)
+	text.Guard, attachmentText.Guard, links.Guard = guard, guard, guard
 	if len(texts) > 0 && ReadsAttachments(residual) {
 		attachmentText.MaxBytes = searchedAttachmentBytes
 	}
@@ -102,7 +105,7 @@ func (c *Content) ListMembers(residual query.Filter) []rowfit.Member {
 	return []rowfit.Member{
 		text,
 		{Name: FieldAttachments, Values: c.AttachmentNames, IsText: true, IsAlwaysPresent: true},
-		rowfit.NewContent(FieldLinks, c.Links...),
+		links,
 		attachmentText,
 		{Name: FieldMatchedAttachments, Values: matchedNames},
 		{Name: query.UnsearchablePartsField, Values: c.UnsearchableParts},

@@ -53,7 +53,7 @@ func BenchmarkSearchMessage(b *testing.B) {
 			for b.Loop() {
 				content, err := email.Parse([]byte("Subject: fee\n" + message)).Extract(readFile)
 				require.NoError(b, err)
-				require.NoError(b, rowfit.Document{ID: "1", Members: content.ListMembers(filter)}.BuildRow(&row, 1<<20, filter))
+				require.NoError(b, rowfit.Document{ID: "1", Members: content.ListMembers(filter, nil)}.BuildRow(&row, 1<<20, filter))
 				require.False(b, matcher.Match(&row))
 			}
 		})

@@ -48,6 +48,7 @@ func (m Member) FindMatchingValues(filter query.Filter) (indexes []int) {
 		return nil
 	}
 	finder := match.NewPassageFinder(m.Name, filter, false)
+	finder.Guard = m.Guard
 	texts, findAlternatives := m.listTexts()
 	for index, text := range texts {
 		if finder.HasMatch(text, findAlternatives) {
@@ -67,7 +68,7 @@ func (m Member) AddReadings(readings *match.Readings, filter query.Filter) {
 	}
 	if m.isPlainWindow != nil && len(m.Values) > 0 && filter.Kind != query.KindTrue {
 		texts, findAlternatives := m.listTexts()
-		readings.AddTexts(m.Name, texts, findAlternatives, filter)
+		readings.AddGuardedTexts(m.Guard, m.Name, texts, findAlternatives, filter)
 	}
 }
 

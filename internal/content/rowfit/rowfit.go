@@ -39,6 +39,8 @@ type Member struct {
 	MaxBytes int
 	// LacksAddress is true if the member holds addresses, and one of its parties has none.
 	LacksAddress bool
+	// Guard, unless nil, bounds the matching of the values. BuildRow returns its error.
+	Guard *match.Guard
 
 	// NewContent sets these. alternatives is indexed like Values. isPlainWindow spares a second scan of the parts of Values that have
 	// no encoded text.
@@ -75,6 +77,14 @@ type Document struct {
 // A shortened row has the member "truncated". It fails only if the passages alone exceed maxRowBytes. The row of a term report
 // is never delivered and must decide each term, so it keeps all passages, and may exceed maxRowBytes by them.
 func (d Document) BuildRow(row *record.Record, maxRowBytes int, residual query.Filter) error {
+	err := d.fitRow(row, maxRowBytes, residual)
+	for index := range d.Members {
+		err = cmp.Or(d.Members[index].Guard.Err(), err)
+	}
+	return err
+}
+
+func (d Document) fitRow(row *record.Record, maxRowBytes int, residual query.Filter) error {
 	for _, member := range d.Members {
 		member.AddReadings(&d.readings, residual)
 	}
@@ -109,7 +119,7 @@ func (d Document) reduceMembers(maxRowBytes int, filter query.Filter) Document {
 	d.Members = slices.Clone(d.Members)
 	for index, member := range d.Members {
 		if member.IsText {
-			d.Members[index].Values = ReduceTexts(member.Name, member.Values, maxRowBytes, filter)
+			d.Members[index].Values = member.ReduceValues(maxRowBytes, filter)
 		}
 	}
 	return d
@@ -118,11 +128,15 @@ func (d Document) reduceMembers(maxRowBytes int, filter query.Filter) Document {
 // ReduceTexts returns values unless they are far longer than keptBytes. Otherwise it returns more than their first
 // keptBytes, and the passages that give each predicate of filter on field the value that it has for all of them.
 func ReduceTexts(field string, values []string, keptBytes int, filter query.Filter) []string {
-	member := Member{Name: field, Values: values, IsText: true, MaxBytes: keptBytes + match.WindowBytes}
-	if !member.exceedsMaxBytes() {
-		return values
+	return Member{Name: field, Values: values, IsText: true}.ReduceValues(keptBytes, filter)
+}
+
+// ReduceValues is ReduceTexts for the values of a member that IsText.
+func (m Member) ReduceValues(keptBytes int, filter query.Filter) []string {
+	if m.countBytes() <= keptBytes+match.WindowBytes {
+		return m.Values
 	}
-	return slices.Concat(member.cutValues(keptBytes+match.PassageBytes), member.findPassages(filter))
+	return slices.Concat(m.cutValues(keptBytes+match.PassageBytes), m.findPassages(filter))
 }
 
 func newOverlongError(maxRowBytes int) error {
@@ -210,5 +224,7 @@ func (m Member) cutValues(maxBytes int) []string {
 
 // findPassages returns, for each predicate of filter that the member satisfies, the first value or passage that does.
 func (m Member) findPassages(filter query.Filter) []string {
-	return match.NewPassageFinder(m.Name, filter, true).ListPassages(m.Values, m.IsText)
+	finder := match.NewPassageFinder(m.Name, filter, true)
+	finder.Guard = m.Guard
+	return finder.ListPassages(m.Values, m.IsText)
 }

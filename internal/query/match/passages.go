@@ -22,12 +22,16 @@ const (
 	possiblePassageBytes = 256
 	// maxWindowAlternativeCount bounds the memory of a lattice, and maxAlternativeCount the time for one field, to about two seconds.
 	// Beyond either, every predicate is a possible match.
-	maxWindowAlternativeCount, maxAlternativeCount = 100_000, 1_500_000
+	maxWindowAlternativeCount, maxAlternativeCount = 12_000, 1_500_000
+	// minWindowBytes is the least step to which a window with too many alternatives shrinks.
+	minWindowBytes = 2 << 10
 )
 
 // PassageFinder finds, in texts of any length, short passages that satisfy the predicates of a filter on one field.
 type PassageFinder struct {
 	*fieldPredicates
+	// Guard may be nil.
+	Guard *Guard
 	// matcher is set on first use. Its root has one operand for each predicate.
 	matcher *Matcher
 	// isFound is indexed like predicates.
@@ -229,28 +233,43 @@ func (f *PassageFinder) evaluatePredicates(text reading.Text) []truthValue {
 // splitWindows yields parts of text that overlap so far that one of them holds any match, until each predicate has a passage.
 func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(string) []reading.Alternative) iter.Seq[reading.Text] {
 	return func(yield func(reading.Text) bool) {
-		for start, end := 0, -1; end < len(text.Value) && !f.exceedsLimit && slices.Contains(f.isFound, false); {
-			end = FindWordBoundary(text.Value, end+max(WindowBytes, end-start))
-			window := text.Slice(start, end)
-			if findAlternatives != nil {
-				window.Alternatives = mergeAlternatives(window.Alternatives, findAlternatives(window.Value))
-			}
+		stepBytes := WindowBytes
+		for start, end, isDone := 0, -1, false; !isDone && !f.exceedsLimit && slices.Contains(f.isFound, false); {
+			window := cutWindow(text, start, end, &stepBytes, findAlternatives)
+			end = start + len(window.Value)
 			f.alternativeCount += len(window.Alternatives)
-			if len(window.Alternatives) > maxWindowAlternativeCount || f.alternativeCount > maxAlternativeCount {
-				f.exceedsLimit = true
-				return
-			}
-			if !yield(window) || end == len(text.Value) {
-				return
-			}
-			// A match may leave the window through an alternative that starts in it.
-			exit := end
-			if index := slices.IndexFunc(text.Alternatives, func(a reading.Alternative) bool { return a.End > end }); index >= 0 {
-				exit = min(exit, text.Alternatives[index].Start)
-			}
-			start += f.findOverlap(window, exit-start)
+			f.exceedsLimit = len(window.Alternatives) > maxWindowAlternativeCount || f.alternativeCount > maxAlternativeCount ||
+				!f.Guard.runWindow(len(window.Alternatives), func() {
+					if isDone = !yield(window) || end == len(text.Value); !isDone {
+						start += f.findOverlap(window, findExit(text, end)-start)
+					}
+				})
 		}
 	}
+}
+
+// cutWindow returns the window from start that exceeds the previous one, which ended at previousEnd, by stepBytes or
+// by their overlap. It lowers stepBytes while the window has too many alternatives.
+func cutWindow(
+	text reading.Text, start, previousEnd int, stepBytes *int, findAlternatives func(string) []reading.Alternative,
+) reading.Text {
+	for overlapBytes := previousEnd - start; ; *stepBytes /= 2 {
+		window := text.Slice(start, FindWordBoundary(text.Value, previousEnd+max(*stepBytes, overlapBytes)))
+		if findAlternatives != nil {
+			window.Alternatives = mergeAlternatives(window.Alternatives, findAlternatives(window.Value))
+		}
+		if len(window.Alternatives) <= maxWindowAlternativeCount || *stepBytes <= max(minWindowBytes, overlapBytes) {
+			return window
+		}
+	}
+}
+
+// findExit returns the first offset from which a match may leave a window that ends at end, also through an alternative.
+func findExit(text reading.Text, end int) int {
+	if index := slices.IndexFunc(text.Alternatives, func(a reading.Alternative) bool { return a.End > end }); index >= 0 {
+		return min(end, text.Alternatives[index].Start)
+	}
+	return end
 }
 
 func mergeAlternatives(first, second []reading.Alternative) []reading.Alternative {

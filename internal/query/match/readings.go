@@ -60,7 +60,15 @@ func (r *Readings) AddText(field string, text reading.Text, filter query.Filter)
 
 // AddTexts is AddText for several values. findAlternatives, unless nil, returns further alternatives of a part of a value.
 func (r *Readings) AddTexts(field string, texts []reading.Text, findAlternatives func(string) []reading.Alternative, filter query.Filter) {
+	r.AddGuardedTexts(nil, field, texts, findAlternatives, filter)
+}
+
+// AddGuardedTexts is AddTexts under guard.
+func (r *Readings) AddGuardedTexts(
+	guard *Guard, field string, texts []reading.Text, findAlternatives func(string) []reading.Alternative, filter query.Filter,
+) {
 	finder := NewPassageFinder(field, filter, true)
+	finder.Guard = guard
 	for _, text := range texts {
 		finder.addPossiblePassages(text, findAlternatives)
 	}

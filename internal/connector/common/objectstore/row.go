@@ -13,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -92,10 +93,14 @@ func (o *operation) extractText(ctx context.Context, current *entry, received *D
 		result.MissingDateReason = "" // That of the absent content.
 		result.AddMissingDateReason(received.Reason)
 	}
-	return o.buildRow(current, file.Name, result, received.IsWithheld)
+	err = o.buildRow(ctx, current, file.Name, result, received.IsWithheld)
+	if ctx.Err() != nil {
+		return newTimeoutError()
+	}
+	return err
 }
 
-func (o *operation) buildRow(current *entry, fileName string, result extract.Result, isWithheld bool) error {
+func (o *operation) buildRow(ctx context.Context, current *entry, fileName string, result extract.Result, isWithheld bool) error {
 	var text reading.Text
 	var texts []reading.Text
 	var names, matchedNames []string
@@ -115,6 +120,8 @@ func (o *operation) buildRow(current *entry, fileName string, result extract.Res
 	defer o.extractor.Memory.Release(rowfit.EstimateMemory(textBytes))
 	ownText, attachmentText := rowfit.NewContent(email.FieldText, text), rowfit.NewContent(email.FieldAttachmentText, texts...)
 	ownText.IsScalar, ownText.MaxBytes, attachmentText.MaxBytes = true, shownTextBytes, shownTextBytes
+	ownText.Guard = match.NewGuard(ctx, o.extractor.Memory)
+	attachmentText.Guard = ownText.Guard
 	for _, index := range attachmentText.FindMatchingValues(o.Residual) {
 		matchedNames = append(matchedNames, names[index])
 	}

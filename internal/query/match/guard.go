@@ -1,0 +1,53 @@
+package match
+
+import "context"
+
+const (
+	// latticeBytesPerAlternative is the memory of matching a window, in all the forms that its predicates compare.
+	latticeBytesPerAlternative = 600
+	// maxUnchargedAlternativeCount keeps an ordinary text from raising the charge of its request.
+	maxUnchargedAlternativeCount = 1000
+)
+
+// Memory is the account of a request.
+type Memory interface {
+	Reserve(byteCount int) error
+	Release(byteCount int)
+}
+
+// Guard makes the matching of long texts count against the memory of a request, and end with its context. Once it has
+// an error, the results are supersets that depend on the load, and must be discarded. It is not safe for concurrent
+// use. The nil Guard allows everything.
+type Guard struct {
+	ctx    context.Context
+	memory Memory
+	err    error
+}
+
+// NewGuard returns a Guard for the texts of one row.
+func NewGuard(ctx context.Context, memory Memory) *Guard { return &Guard{ctx: ctx, memory: memory} }
+
+// Err returns the first error of the context or of the memory account.
+func (g *Guard) Err() error {
+	if g == nil {
+		return nil
+	}
+	return g.err
+}
+
+// runWindow calls matchWindow unless g has an error, and reports whether it did.
+func (g *Guard) runWindow(alternativeCount int, matchWindow func()) bool {
+	if g != nil && g.err == nil {
+		g.err = g.ctx.Err()
+	}
+	if g != nil && g.err == nil && alternativeCount > maxUnchargedAlternativeCount {
+		byteCount := alternativeCount * latticeBytesPerAlternative
+		if g.err = g.memory.Reserve(byteCount); g.err == nil {
+			defer g.memory.Release(byteCount)
+		}
+	}
+	if g.Err() == nil {
+		matchWindow()
+	}
+	return g.Err() == nil
+}

@@ -3,6 +3,7 @@ package extract
 import (
 	"archive/tar"
 	"archive/zip"
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/binary"
@@ -12,6 +13,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/flate"
@@ -44,7 +46,7 @@ func (x *extraction) readZIP(file File) error {
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
 		return partError{ReasonDamaged}
 	}
-	archive.RegisterDecompressor(zip.Deflate, flate.NewReader)
+	archive.RegisterDecompressor(zip.Deflate, newInflater)
 	if err := x.writeComment(archive.Comment); err != nil {
 		return err
 	}
@@ -63,6 +65,30 @@ func (x *extraction) readZIP(file File) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// inflaterPool holds decompressors, each of which costs more to allocate than a small entry does to read.
+var inflaterPool = sync.Pool{New: func() any {
+	return &inflater{ReadCloser: flate.NewReader(nil), input: bufio.NewReader(nil)}
+}}
+
+type inflater struct {
+	io.ReadCloser
+	input *bufio.Reader
+}
+
+func newInflater(compressed io.Reader) io.ReadCloser {
+	pooled, _ := inflaterPool.Get().(*inflater)
+	pooled.input.Reset(compressed)
+	_ = pooled.ReadCloser.(flate.Resetter).Reset(pooled.input, nil) // It never fails.
+	return pooled
+}
+
+// Close must be called at most once.
+func (i *inflater) Close() error {
+	i.input.Reset(nil)
+	inflaterPool.Put(i)
 	return nil
 }
 
@@ -165,12 +191,12 @@ func findUnicodePath(entry *zip.File) string {
 	return ""
 }
 
-func openEntry(entry *zip.File) (io.Reader, error) {
+// openEntry returns a reader that holds only memory. Closing it lets another entry reuse that.
+func openEntry(entry *zip.File) (io.ReadCloser, error) {
 	const encryptedFlag = 1
 	if entry.Flags&encryptedFlag != 0 {
 		return nil, partError{ReasonEncrypted}
 	}
-	// The reader holds only memory, so it need not be closed.
 	reader, err := entry.Open()
 	if errors.Is(err, zip.ErrAlgorithm) {
 		return nil, partError{ReasonUnsupported}

@@ -106,7 +106,10 @@ func (p *part) joinText() reading.Text {
 
 // repairEncoding replaces the bytes that are not UTF-8, and keeps the offsets of the alternatives.
 func repairEncoding(text reading.Text) reading.Text {
-	if len(text.Alternatives) == 0 || utf8.ValidString(text.Value) {
+	if utf8.ValidString(text.Value) {
+		return text
+	}
+	if len(text.Alternatives) == 0 {
 		text.Value = strings.ToValidUTF8(text.Value, "\ufffd")
 		return text
 	}
@@ -152,7 +155,10 @@ func (x *extraction) write(buffer *textBuffer, text string) error {
 		buffer.appendText(fragment)
 	}
 	x.remainingTextBytes -= x.part.countTextBytes() - previousBytes
-	return cmp.Or(cutErr, x.chargeAlternatives(len(buffer.alternatives)-alternativeCount, 0))
+	if err := x.chargeAlternatives(len(buffer.alternatives)-alternativeCount, 0); cutErr == nil {
+		return err
+	}
+	return cutErr
 }
 
 func (x *extraction) chargeAlternatives(alternativeCount, textBytes int) error {

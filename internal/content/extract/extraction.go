@@ -74,6 +74,9 @@ func (x *extraction) addChild(name string, byteCount uint64, open func() (io.Rea
 			return err
 		}
 		content, err := x.readAll(reader, int(byteCount))
+		if closer, isCloser := reader.(io.Closer); isCloser {
+			_ = closer.Close() // It only frees memory.
+		}
 		if err := x.recordFailure(err); err != nil || len(content) == 0 {
 			return err
 		}

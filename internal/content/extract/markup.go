@@ -35,6 +35,18 @@ var textAttributes = newNameSet(`alt alttext alttextsummary author caption comma
 	displayname displaytext error errortitle instr label prompt prompttitle refreshedby string string-value title
 	tooltip url username`)
 
+// textAttributeLengths has, for each first byte of textAttributes, a bit for each of their lengths.
+var textAttributeLengths = func() (lengths [256]uint64) {
+	for name := range textAttributes {
+		lengths[name[0]] |= 1 << len(name)
+	}
+	return lengths
+}()
+
+func isTextAttribute(name []byte) bool {
+	return len(name) > 0 && textAttributeLengths[name[0]]>>len(name)&1 != 0 && textAttributes[string(name)]
+}
+
 // newNameSet returns the set of the words of names.
 func newNameSet(names string) map[string]bool {
 	isMember := map[string]bool{}
@@ -68,6 +80,15 @@ type markupHandler struct {
 	current elementRule
 	// hasText is true once the document has had running text.
 	hasText bool
+	// cachedRules spares the hashing of the few names that make up most of a document.
+	cachedRules *[cachedRuleCount]cachedRule
+}
+
+const cachedRuleCount = 64
+
+type cachedRule struct {
+	name string
+	rule elementRule
 }
 
 func (h *markupHandler) getTarget() *textBuffer {
@@ -77,38 +98,59 @@ func (h *markupHandler) getTarget() *textBuffer {
 	return &h.x.part.body
 }
 
-func (h *markupHandler) addDepths(rule elementRule, step int) {
-	for _, counter := range []struct {
-		isCounted bool
-		depth     *int
-	}{{rule.hasText, &h.textDepth}, {rule.isNote, &h.noteDepth}, {rule.isEncoded, &h.encodedDepth}} {
-		if counter.isCounted {
-			*counter.depth = max(0, *counter.depth+step)
-		}
+func (h *markupHandler) addDepths(rule *elementRule, step int) {
+	if rule.hasText {
+		h.textDepth = max(0, h.textDepth+step)
+	}
+	if rule.isNote {
+		h.noteDepth = max(0, h.noteDepth+step)
+	}
+	if rule.isEncoded {
+		h.encodedDepth = max(0, h.encodedDepth+step)
 	}
 }
 
+// findRule returns the zero value for an element without a rule.
+func (h *markupHandler) findRule(name []byte) *elementRule {
+	if h.cachedRules == nil {
+		h.cachedRules = new([cachedRuleCount]cachedRule)
+	}
+	index := len(name)
+	if index > 0 {
+		index += 7*int(name[0]) + 31*int(name[len(name)-1])
+	}
+	cached := &h.cachedRules[index%cachedRuleCount]
+	if cached.name != string(name) {
+		cached.name, cached.rule = string(name), h.rules[string(name)]
+	}
+	return &cached.rule
+}
+
 func (h *markupHandler) startElement(element *xmlElement) error {
-	h.current = h.rules[string(element.name)]
-	h.addDepths(h.current, 1)
+	h.current = *h.findRule(element.name)
+	h.addDepths(&h.current, 1)
 	for _, attribute := range element.attributes {
-		if textAttributes[string(attribute.name)] || h.current.attributes[string(attribute.name)] {
+		if isTextAttribute(attribute.name) || (h.current.attributes != nil && h.current.attributes[string(attribute.name)]) {
 			if err := h.x.writeNote(string(attribute.value)); err != nil {
 				return err
 			}
 		}
+	}
+	if h.current.separator == "" && h.current.literal == "" {
+		return nil
 	}
 	return cmp.Or(h.x.writeSeparator(h.getTarget(), h.current.separator), h.x.write(h.getTarget(), h.current.literal))
 }
 
 func (h *markupHandler) endElement(name []byte) error {
 	h.current = elementRule{}
-	rule, hasRule := h.rules[string(name)]
-	if !hasRule {
-		return nil
+	rule := h.findRule(name)
+	var err error
+	if rule.separator != "" {
+		err = h.x.writeSeparator(h.getTarget(), rule.separator)
 	}
-	defer h.addDepths(rule, -1)
-	return h.x.writeSeparator(h.getTarget(), rule.separator)
+	h.addDepths(rule, -1)
+	return err
 }
 
 func (h *markupHandler) addText(text []byte) error {

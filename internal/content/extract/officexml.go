@@ -119,7 +119,10 @@ func (h *officeHandler) endElement(name []byte) error {
 		// The end of a paragraph also ends a deletion.
 		err = cmp.Or(err, h.x.writeSeparator(&h.x.part.notes, "\n"), h.revisions.endParagraph(h.x))
 	}
-	return cmp.Or(err, h.markupHandler.endElement(name))
+	if endErr := h.markupHandler.endElement(name); err == nil {
+		return endErr
+	}
+	return err
 }
 
 // trackChanges handles a start tag if step is 1, and an end tag if it is -1.

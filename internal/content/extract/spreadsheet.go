@@ -4,9 +4,11 @@ import (
 	"archive/zip"
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 )
@@ -34,18 +36,22 @@ type workbook struct {
 	reservedSharedBytes int
 }
 
-func newWorkbook(x *extraction) *workbook {
-	book := &workbook{markupHandler: markupHandler{x: x}, formatByID: map[string]numberFormat{}}
+var getBuiltInFormats = sync.OnceValue(func() map[string]numberFormat {
+	formatByID := map[string]numberFormat{}
 	for id, code := range builtInFormatCodes {
-		book.formatByID[id] = parseNumberFormat(code)
+		formatByID[id] = parseNumberFormat(code)
 	}
 	// These built-in formats are dates, the later ones in East Asian and Thai locales.
 	for _, ids := range [][2]int{{14, 22}, {27, 36}, {45, 47}, {50, 58}, {71, 81}} {
 		for id := ids[0]; id <= ids[1]; id++ {
-			book.formatByID[strconv.Itoa(id)] = numberFormat{isDate: true, isDuration: id == 46}
+			formatByID[strconv.Itoa(id)] = numberFormat{isDate: true, isDuration: id == 46}
 		}
 	}
-	return book
+	return formatByID
+})
+
+func newWorkbook(x *extraction) *workbook {
+	return &workbook{markupHandler: markupHandler{x: x}, formatByID: maps.Clone(getBuiltInFormats())}
 }
 
 func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {

@@ -2,11 +2,13 @@ package extract
 
 import (
 	"archive/zip"
+	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 	"golang.org/x/text/encoding"
@@ -65,14 +67,30 @@ func (e *xmlElement) getAttribute(name string) string {
 
 func trimXMLPrefix(name []byte) []byte { return name[bytes.IndexByte(name, ':')+1:] }
 
-// scanXML uses the HTML tokenizer, which takes 60% of the time of encoding/xml (journal/decisions/text-extraction.md), reads
-// past a syntax error, and expands no entity that the document defines.
+// scanXML passes the tokens of a document to handler.
 func (x *extraction) scanXML(reader io.Reader, handler xmlHandler) error {
+	scanner, _ := scannerPool.Get().(*plainScanner)
+	scanner.reader = reader
+	defer func() {
+		scanner.reader, scanner.unread, scanner.err = nil, nil, nil
+		scannerPool.Put(scanner)
+	}()
+	depth, err := x.scanPlainTokens(scanner, handler)
+	if err != nil {
+		return err
+	}
+	return x.scanAnyTokens(scanner, handler, depth)
+}
+
+// scanAnyTokens continues a document at depth. It uses the HTML tokenizer, which takes 60% of the time of
+// encoding/xml (journal/decisions/text-extraction.md), reads past a syntax error, and expands
+// no entity that the document defines.
+func (x *extraction) scanAnyTokens(reader io.Reader, handler xmlHandler, depth int) error {
 	var element xmlElement
 	tokenizer := html.NewTokenizer(reader)
 	tokenizer.AllowCDATA(true)
 	tokenizer.SetMaxBuf(maxTokenBytes)
-	for depth := 0; ; {
+	for {
 		var err error
 		// A token costs more than its bytes. The next read reports the limit.
 		x.remainingDecodedBytes -= tokenBytes
@@ -121,6 +139,21 @@ func classifyXMLEnd(err error, depth int) error {
 	}
 }
 
+// decodeByteOrderMark converts a document to UTF-8 if it starts with such a mark.
+func decodeByteOrderMark(reader io.Reader) io.Reader {
+	const minBufferBytes = 16
+	// A read of more bytes bypasses the buffer.
+	buffered := bufio.NewReaderSize(reader, minBufferBytes)
+	switch first, err := buffered.Peek(1); {
+	case err != nil:
+		return &plainScanner{err: err}
+	case first[0] < utf8.RuneSelf:
+		return buffered
+	default:
+		return transform.NewReader(buffered, unicode.BOMOverride(encoding.Nop.NewDecoder()))
+	}
+}
+
 // scanEntry scans one part of a package, if it exists. A fault in it leaves the other parts readable.
 func (x *extraction) scanEntry(entry *zip.File, handler xmlHandler) error {
 	if entry == nil {
@@ -134,7 +167,8 @@ func (x *extraction) scanEntry(entry *zip.File, handler xmlHandler) error {
 	handler = x.readPropertyDates(entry.Name, handler)
 	reader, err := openEntry(entry)
 	if err == nil {
-		err = x.scanXML(transform.NewReader(boundedReader{x, reader}, unicode.BOMOverride(encoding.Nop.NewDecoder())), handler)
+		defer reader.Close()
+		err = x.scanXML(decodeByteOrderMark(boundedReader{x, reader}), handler)
 	}
 	// Excel leaves <br> open in these drawings.
 	if errors.Is(err, errUnbalanced) && getExtension(entry.Name) == ".vml" {

@@ -25,9 +25,9 @@ type column struct {
 // addColumnSegments adds each part of the open line between two gutters to its column.
 func (l *layout) addColumnSegments() {
 	for rest := l.line; len(rest) > 0; {
-		end := 1 + slices.IndexFunc(rest[1:], func(drawn lineGlyph) bool { return drawn.gap >= minGutter })
-		if end == 0 {
-			end = len(rest)
+		end := 1
+		for end < len(rest) && !(rest[end].gap >= minGutter) {
+			end++
 		}
 		l.addColumnSegment(rest[:end])
 		rest = rest[end:]

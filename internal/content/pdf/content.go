@@ -265,7 +265,7 @@ func (p *interpreter) showString(operand token) {
 		placed.y = m[5] + float64(distance*unitY)
 		// Ghostscript writes the kerning inside a word as a space that the word spacing cancels.
 		if !isWordSpace || p.wordSpacing >= 0 || step > minWordGap/2*math.Abs(p.fontSize) {
-			p.layout.addGlyph(placed)
+			p.layout.addGlyph(&placed)
 		}
 		if shown.text != " " {
 			p.glyphCount++

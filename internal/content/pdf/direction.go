@@ -8,16 +8,16 @@ import (
 )
 
 func isRightToLeft(text string) bool {
-	first := getFirstRune(text)
-	return first >= 0x590 && first < 0x900 && !unicode.IsDigit(first)
+	return startsWithByte(text, 0xd6) && isRightToLeftCharacter(getFirstRune(text))
 }
 
-// listOrders returns the text of a line in reading order, and then in the other orders that it may have. texts holds its glyphs and
+func isRightToLeftCharacter(character rune) bool {
+	return character >= 0x590 && character < 0x900 && !unicode.IsDigit(character)
+}
+
+// listOrders returns the text of a line with right-to-left letters in reading order, and then in the other orders that it may have. texts holds its glyphs and
 // separators in drawing order, and drawn is their concatenation. isLeftward is true if some were drawn from the right.
 func (l *layout) listOrders(drawn string, texts []string, isLeftward bool) []string {
-	if !slices.ContainsFunc(texts, isRightToLeft) {
-		return []string{drawn}
-	}
 	score := scoreVisualOrder(drawn)
 	if isLeftward && score <= 0 {
 		return []string{drawn}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 )
@@ -37,8 +38,15 @@ type glyph struct {
 // lineGlyph is a glyph with its distance from the previous one.
 type lineGlyph struct {
 	text   string
-	gap    float64
 	placed glyph
+	glyphRelation
+	// startOffset and endOffset are those of text in the written text. formatLine sets them from the start of the line.
+	startOffset, endOffset int
+}
+
+// glyphRelation says how a glyph follows the previous one.
+type glyphRelation struct {
+	gap float64
 	// isWordStart is true after a space, or after a change of the baseline.
 	isWordStart bool
 	// isScriptEdge is true if only a change of the baseline separates the glyph from the previous one.
@@ -49,15 +57,13 @@ type lineGlyph struct {
 	isObjectStart bool
 	// isLeftward is true if the glyph lies to the left of the previous one.
 	isLeftward bool
-	// startOffset and endOffset are those of text in the written text. listTexts sets them from the start of the line.
-	startOffset, endOffset int
 }
 
 // layout finds words and lines, which a page does not mark. It keeps the order in which glyphs are drawn: writers draw
 // a column or a cell to its end, while sorting by position would mix them.
 type layout struct {
-	reader   *reader
-	line     []lineGlyph
+	reader *reader
+	*layoutBuffers
 	previous glyph
 	hasSpace bool
 	// clip is that of the open text object. isNewObject and isNewClip are true if one has started or differed since the previous glyph.
@@ -71,15 +77,37 @@ type layout struct {
 	// pendingLine is the previous line, whose separator depends on the open one.
 	pendingLine textLine
 	// previousEnds holds the lines that end the last paragraphs of the previous page.
-	pageLines, previousEnds []textLine
-	previousColumnEnds      [][]textLine
-	columns                 []column
-	segmentCount            int
-	pageWords               pageWords
+	previousEnds       []textLine
+	previousColumnEnds [][]textLine
+	columns            []column
+	segmentCount       int
 	// writtenBytes is the length of the text so far, without pendingLine.
 	writtenBytes int
 	// visualOrderScore is the sum of scoreVisualOrder over the lines of the file.
 	visualOrderScore int
+}
+
+// layoutBuffers holds the arrays that the files reuse. Growing them again took a fifth of the time of a short file.
+type layoutBuffers struct {
+	line []lineGlyph
+	// lineText is the text of line, and textEnds the end in it of each glyph and each separator.
+	lineText  []byte
+	textEnds  []int
+	pageLines []textLine
+	pageWords pageWords
+}
+
+var layoutBufferPool = sync.Pool{New: func() any { return new(layoutBuffers) }}
+
+// releaseBuffers clears the references to the file.
+func (l *layout) releaseBuffers() {
+	clear(l.line[:cap(l.line)])
+	clear(l.pageLines[:cap(l.pageLines)])
+	l.line, l.pageLines = l.line[:0], l.pageLines[:0]
+	l.pageWords = pageWords{words: l.pageWords.words[:0], text: l.pageWords.text[:0]}
+	if cap(l.line) <= maxLineGlyphCount && cap(l.lineText) <= maxPageWordBytes {
+		layoutBufferPool.Put(l.layoutBuffers)
+	}
 }
 
 // markByAccent holds the spacing accents that TeX draws over a letter.
@@ -92,12 +120,12 @@ func (l *layout) beginTextObject(clip matrix) {
 	l.isNewObject, l.isNewClip, l.clip = true, l.isNewClip || clip != l.clip, clip
 }
 
-// mayStartCell reports whether added, which touches the previous glyph, may be the first of another cell of a table. The previous
+// mayStartCell reports whether next, which touches the previous glyph, may be the first of another cell of a table. The previous
 // cell is then clipped, overflows, or ends where a word rarely continues.
-func (l *layout) mayStartCell(added *lineGlyph) bool {
+func (l *layout) mayStartCell(next *glyph, gap float64) bool {
 	const maxKerning = 0.2
-	return l.isNewObject && added.gap < minWordGap &&
-		(l.isNewClip || added.gap < -maxKerning || isUnusualInWord(getLastRune(l.previous.text), getFirstRune(added.text)))
+	return l.isNewObject && gap < minWordGap &&
+		(l.isNewClip || gap < -maxKerning || isUnusualInWord(getLastRune(l.previous.text), getFirstRune(next.text)))
 }
 
 // isUnusualInWord reports whether previous and next are a digit and a letter in either order, or a lower-case letter and a capital.
@@ -111,8 +139,11 @@ func isUnusualInWord(previous, next rune) bool {
 func markTouchingCells(line []lineGlyph) {
 	for index := 1; index+1 < len(line); index++ {
 		drawn, previous, next := &line[index], &line[index-1], &line[index+1]
+		if !drawn.isObjectStart {
+			continue
+		}
 		isCapitalized := unicode.IsUpper(getFirstRune(drawn.text)) && unicode.IsLower(getFirstRune(next.text))
-		if drawn.isObjectStart && (isCapitalized || index > 1 && !previous.isObjectStart && !next.isObjectStart) {
+		if isCapitalized || index > 1 && !previous.isObjectStart && !next.isObjectStart {
 			drawn.isCellEdge = true
 		}
 	}
@@ -123,6 +154,9 @@ func markSpacedLetters(line []lineGlyph) {
 	const minGlyphCount = 3
 	wordObjectCount := countWordObjects(line)
 	for start, end := 0, 1; start < len(line); start, end = end, end+1 {
+		if end < len(line) && line[end].gap < minColumnGap {
+			continue
+		}
 		letterGap := math.Inf(1)
 		for ; end < len(line) && line[end].gap >= minColumnGap && (end+1 == len(line) || line[end+1].isWordStart); end++ {
 			letterGap = min(letterGap, line[end].gap)
@@ -175,11 +209,12 @@ func (l *layout) endReplacement() {
 	l.replacement = ""
 }
 
-func (l *layout) addGlyph(next glyph) {
+// addGlyph may change the text of next.
+func (l *layout) addGlyph(next *glyph) {
 	if l.replacement != "" {
 		next.text, next.isUncertain = l.replacement, false
 		if l.isReplacementUsed {
-			l.extendPrevious(next)
+			l.extendPrevious(*next)
 			return
 		}
 		l.isReplacementUsed = true
@@ -188,8 +223,11 @@ func (l *layout) addGlyph(next glyph) {
 		l.hasSpace = true
 	} else if added, isSeparate := l.placeGlyph(next); isSeparate {
 		l.checkMapping(next, len(l.line) > 0 && !added.isWordStart && added.gap < minWordGap)
-		l.line = append(l.line, added)
-		l.previous = next
+		l.line = slices.Grow(l.line, 1)[:len(l.line)+1]
+		last := &l.line[len(l.line)-1]
+		last.text, last.glyphRelation = next.text, added
+		last.placed = *next
+		l.previous = *next
 		l.hasSpace = false
 	}
 	l.isNewObject, l.isNewClip = false, false
@@ -207,12 +245,12 @@ func (l *layout) extendPrevious(next glyph) {
 
 // placeGlyph relates next to the previous glyph, and ends the line if next starts another. isSeparate is false if next
 // has become part of the previous glyph.
-func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
+func (l *layout) placeGlyph(next *glyph) (added glyphRelation, isSeparate bool) {
 	previous := &l.previous
-	size, deltaX, deltaY := max(previous.size, next.size), next.x-previous.x, next.y-previous.y
+	size, deltaX, deltaY := getGreater(previous.size, next.size), next.x-previous.x, next.y-previous.y
 	offset := dot(deltaX, deltaY, previous.directionX, previous.directionY) / size
 	shift := math.Abs(dot(deltaY, -deltaX, previous.directionX, previous.directionY)) / size
-	added = lineGlyph{text: next.text, placed: next, gap: offset - previous.width/size, isWordStart: l.hasSpace}
+	added = glyphRelation{gap: offset - previous.width/size, isWordStart: l.hasSpace}
 	isParallel := dot(previous.directionX, previous.directionY, next.directionX, next.directionY) > 0.9
 	switch {
 	case len(l.line) == 0:
@@ -220,29 +258,39 @@ func (l *layout) placeGlyph(next glyph) (added lineGlyph, isSeparate bool) {
 		added.gap = 0
 	case !isParallel || shift > minLineShift:
 		l.endLine()
-	case next.text == previous.text && math.Abs(offset)*size < next.width/5 && shift < minScriptShift:
+	case math.Abs(offset)*size < next.width/5 && shift < minScriptShift && next.text == previous.text:
 		// Some writers imitate bold type by drawing a glyph twice.
 		last := &l.line[len(l.line)-1]
 		last.isRedrawn = last.isRedrawn || l.isNewClip
 		return added, false
-	case added.gap*size < -min(previous.width, next.width)/2 && offset*size > -next.width && l.combineAccent(next):
+	case l.isOverPrevious(next, added.gap*size, offset*size) && l.combineAccent(*next):
 		return added, false
-	case unicode.IsMark(getFirstRune(next.text)) && added.gap < minWordGap && offset > -1:
+	case startsWithMark(next.text) && added.gap < minWordGap && offset > -1:
 		l.line[len(l.line)-1].text += next.text
-		previous.width = max(previous.width, previous.measureWidth(next))
+		previous.width = max(previous.width, previous.measureWidth(*next))
 		return added, false
 	case offset < 0 && isRightToLeft(next.text) && -offset-next.width/size < minColumnGap:
 		added.gap = -offset - next.width/size
 		added.isLeftward = true
 	case added.gap < -maxOverlap && offset < 0, len(l.line) >= maxLineGlyphCount && (l.hasSpace || len(l.line) >= 8*maxLineGlyphCount):
 		l.endLine()
-	case isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap):
+	case shift > minScriptShift/3 && isScriptShift(shift, math.Abs(previous.size-next.size)/size, added.gap):
 		added.isScriptEdge = !added.isWordStart && added.gap < minWordGap
 		added.isWordStart = true
 	default:
-		added.isCellEdge, added.isObjectStart = l.mayStartCell(&added), l.isNewObject
+		added.isCellEdge, added.isObjectStart = l.mayStartCell(next, added.gap), l.isNewObject
 	}
 	return added, true
+}
+
+// isOverPrevious reports whether next covers the previous glyph. gap and offset are its distances from the end and from
+// the start of that glyph, in points.
+func (l *layout) isOverPrevious(next *glyph, gap, offset float64) bool {
+	return gap < 0 && gap < -min(l.previous.width, next.width)/2 && offset > -next.width
+}
+
+func startsWithMark(text string) bool {
+	return startsWithByte(text, 0xcc) && unicode.IsMark(getFirstRune(text))
 }
 
 // isScriptShift reports whether a change of the baseline and of the font size starts or ends a superscript or a subscript.
@@ -269,7 +317,7 @@ func (l *layout) combineAccent(next glyph) bool {
 }
 
 // checkMapping reports glyphs without a text that may be a word, or part of one. A single one, such as a bullet, is not.
-func (l *layout) checkMapping(next glyph, isInWord bool) {
+func (l *layout) checkMapping(next *glyph, isInWord bool) {
 	const minWordGlyphCount = 3
 	l.unmappedCount++
 	if next.text != "" {
@@ -283,27 +331,50 @@ func (l *layout) checkMapping(next glyph, isInWord bool) {
 	if l.unmappedCount == minWordGlyphCount {
 		l.reader.addFault(FaultUnmapped)
 	}
-	isUnknown := func(drawn glyph) bool {
+	isUnknown := func(drawn *glyph) bool {
 		return (drawn.text == "" || drawn.isUncertain) && (next.font == l.previous.font || !drawn.font.isSymbolic())
 	}
-	isLetter := func(drawn glyph) bool { return unicode.IsLetter(getFirstRune(drawn.text)) }
-	if isInWord && ((isUnknown(next) && isLetter(l.previous)) || (isUnknown(l.previous) && isLetter(next))) {
+	isLetter := func(drawn *glyph) bool { return unicode.IsLetter(getFirstRune(drawn.text)) }
+	if !isInWord || (next.text != "" && l.previous.text != "" && !next.isUncertain && !l.previous.isUncertain) {
+		return
+	}
+	if (isUnknown(next) && isLetter(&l.previous)) || (isUnknown(&l.previous) && isLetter(next)) {
 		l.reader.addFault(FaultUnmapped)
 	}
 }
 
+// getGreater is max, which is slow only because of NaN and the signs of zero.
+func getGreater(left, right float64) float64 {
+	if left == right && left > 0 {
+		return left
+	}
+	return max(left, right)
+}
+
 func getFirstRune(text string) rune {
+	if text != "" && text[0] < utf8.RuneSelf {
+		return rune(text[0])
+	}
+	return decodeFirstRune(text)
+}
+
+//go:noinline
+func decodeFirstRune(text string) rune {
 	first, _ := utf8.DecodeRuneInString(text)
 	return first
 }
 
+// startsWithByte reports whether the first byte of text is at least minByte, which rules out the earlier scripts at once.
+func startsWithByte(text string, minByte byte) bool { return text != "" && text[0] >= minByte }
+
 // isUnspaced reports whether text is in a script whose justification widens the gaps between all characters.
 func isUnspaced(text string) bool {
-	first := getFirstRune(text)
-	return first >= 0x2e80 && unicode.In(first, unicode.Han, unicode.Hiragana, unicode.Katakana)
+	return startsWithByte(text, 0xe2) && unicode.In(getFirstRune(text), unicode.Han, unicode.Hiragana, unicode.Katakana)
 }
 
-func isHangul(text string) bool { return unicode.Is(unicode.Hangul, getFirstRune(text)) }
+func isHangul(text string) bool {
+	return startsWithByte(text, 0xe1) && unicode.Is(unicode.Hangul, getFirstRune(text))
+}
 
 // markWordStarts sets isWordStart by the gaps.
 func markWordStarts(line []lineGlyph) {
@@ -317,8 +388,8 @@ func markWordStarts(line []lineGlyph) {
 		wordGap := minWordGap
 		if isSpacedOut && end-start >= 3 {
 			gaps := make([]float64, 0, end-start)
-			for _, spaced := range line[start+1 : end] {
-				gaps = append(gaps, spaced.gap)
+			for index := start + 1; index < end; index++ {
+				gaps = append(gaps, line[index].gap)
 			}
 			slices.Sort(gaps)
 			wordGap += gaps[(len(gaps)-1)/2]
@@ -334,10 +405,10 @@ func markWordStarts(line []lineGlyph) {
 
 // markKernedLetters gives run, which has no space, a second reading as a word with letter spacing. Kerning closes some of its gaps.
 func markKernedLetters(run []lineGlyph) {
-	var gaps []float64
-	for _, drawn := range run[1:] {
-		if drawn.gap > minWordGap/2 {
-			gaps = append(gaps, drawn.gap)
+	gaps := make([]float64, 0, 32)
+	for index := 1; index < len(run); index++ {
+		if run[index].gap > minWordGap/2 {
+			gaps = append(gaps, run[index].gap)
 		}
 	}
 	if len(gaps) == 0 || 2*len(gaps) < len(run)-1 {
@@ -353,36 +424,65 @@ func markKernedLetters(run []lineGlyph) {
 	}
 }
 
-// listTexts returns the texts of the glyphs of line, and the separators between them.
-func listTexts(line []lineGlyph) (texts []string, isLeftward bool) {
-	texts = make([]string, 0, len(line)*5/4)
-	offset := 0
-	for index, drawn := range line {
-		textCount := len(texts)
-		switch {
-		case drawn.isScriptEdge && drawn.text != "":
-			texts = append(texts, markerScript)
-		case drawn.text == "" || (drawn.isWordStart && index > 0):
-			texts = append(texts, " ")
-		case drawn.isCellEdge && index > 0 && isWordCharacter(getLastRune(line[index-1].text)) && isWordCharacter(getFirstRune(drawn.text)):
-			texts = append(texts, markerCell)
+// formatLine fills lineText and textEnds with the texts of the glyphs of the line, and the separators between them.
+func (l *layout) formatLine() (hasRightToLeft, isLeftward bool) {
+	line, text, ends, offset := l.line, l.lineText[:0], l.textEnds[:0], 0
+	for index := range line {
+		drawn := &line[index]
+		if separator := selectSeparator(line, index); separator != "" {
+			text, offset = append(text, separator[0]), offset+int(displayedBytesByByte[separator[0]])
+			ends = append(ends, len(text))
 		}
 		if drawn.isRedrawn && isWordCharacter(getFirstRune(drawn.text)) {
-			texts = append(texts, markerRedrawn)
+			text = append(text, markerRedrawn...)
+			ends = append(ends, len(text))
 		}
-		softHyphen := markerOptionalHyphen
-		if drawn.text == "\u00ad" && index+1 < len(line) && drawn.placed.measureWidth(line[index+1].placed)-line[index+1].placed.width > minWordGap*drawn.placed.size {
-			softHyphen = markerSoftHyphen
+		drawn.startOffset = offset
+		if len(drawn.text) == 1 {
+			text, offset = append(text, drawn.text[0]), offset+int(displayedBytesByByte[drawn.text[0]])
+		} else {
+			marked := markSoftHyphens(line, index)
+			text, offset = append(text, marked...), offset+measureDisplayedText(marked)
+			hasRightToLeft = hasRightToLeft || isRightToLeft(marked)
 		}
-		texts = append(texts, strings.ReplaceAll(drawn.text, "\u00ad", softHyphen))
-		for _, text := range texts[textCount:] {
-			line[index].startOffset = offset
-			offset += measureDisplayedText(text)
-		}
-		line[index].endOffset = offset
+		drawn.endOffset, ends = offset, append(ends, len(text))
 		isLeftward = isLeftward || drawn.isLeftward
 	}
-	return texts, isLeftward
+	l.lineText, l.textEnds = text, ends
+	return hasRightToLeft, isLeftward
+}
+
+// selectSeparator returns the space or the marker before line[index], or "".
+func selectSeparator(line []lineGlyph, index int) string {
+	switch drawn := &line[index]; {
+	case drawn.isScriptEdge && drawn.text != "":
+		return markerScript
+	case drawn.text == "" || (drawn.isWordStart && index > 0):
+		return " "
+	case drawn.isCellEdge && index > 0 && isWordCharacter(getLastRune(line[index-1].text)) && isWordCharacter(getFirstRune(drawn.text)):
+		return markerCell
+	default:
+		return ""
+	}
+}
+
+// markSoftHyphens returns the text of line[index] with a marker for each U+00AD.
+func markSoftHyphens(line []lineGlyph, index int) string {
+	drawn, marker := &line[index], markerOptionalHyphen
+	if drawn.text == "\u00ad" && index+1 < len(line) &&
+		drawn.placed.measureWidth(line[index+1].placed)-line[index+1].placed.width > minWordGap*drawn.placed.size {
+		marker = markerSoftHyphen
+	}
+	return strings.ReplaceAll(drawn.text, "\u00ad", marker)
+}
+
+// splitLineText returns the glyphs and the separators of drawnText, which is lineText.
+func (l *layout) splitLineText(drawnText string) []string {
+	texts, start := make([]string, len(l.textEnds)), 0
+	for index, end := range l.textEnds {
+		texts[index], start = drawnText[start:end], end
+	}
+	return texts
 }
 
 func (l *layout) endLine() {
@@ -392,11 +492,14 @@ func (l *layout) endLine() {
 	markWordStarts(l.line)
 	markTouchingCells(l.line)
 	markSpacedLetters(l.line)
-	texts, isLeftward := listTexts(l.line)
-	drawnText := strings.Join(texts, "")
-	orders := l.listOrders(drawnText, texts, isLeftward)
+	hasRightToLeft, isLeftward := l.formatLine()
+	drawnText := string(l.lineText)
+	orders := []string{drawnText}
+	if hasRightToLeft {
+		orders = l.listOrders(drawnText, l.splitLineText(drawnText), isLeftward)
+	}
 	ended := textLine{textRange: textRange{text: strings.TrimSpace(orders[0])}, first: l.line[0].placed, last: l.previous}
-	wordCount := 0
+	wordCount, firstWordEnd := 0, -1
 	for index := range l.line {
 		drawn := &l.line[index]
 		if index == 0 || drawn.gap >= minColumnGap {
@@ -407,8 +510,11 @@ func (l *layout) endLine() {
 			ended.cellWordCount++
 		}
 		if wordCount == 1 {
-			ended.firstWordWidth = ended.first.measureWidth(drawn.placed)
+			firstWordEnd = index
 		}
+	}
+	if firstWordEnd >= 0 {
+		ended.firstWordWidth = ended.first.measureWidth(l.line[firstWordEnd].placed)
 	}
 	ended.cellWidth = ended.cellStart.measureWidth(ended.last)
 	l.addLine(ended)
@@ -418,7 +524,7 @@ func (l *layout) endLine() {
 	}
 	l.placeOffsets(drawnText, orders[0] == drawnText)
 	l.addColumnSegments()
-	l.pageWords.addLine(l.line)
+	l.pageWords.addLine(l.line, hasRightToLeft)
 	l.line = l.line[:0]
 }
 

@@ -12,9 +12,8 @@ type legibility struct {
 	firstCharacters []rune
 	// pairCount counts the pairs of different adjacent characters inside words, and oddPairCount those that text rarely has.
 	pairCount, oddPairCount int
-	// isPaired holds the characters of those pairs, and characterCount counts them.
-	isPaired       [unicode.MaxLatin1 + 1]bool
-	characterCount int
+	// isPaired holds the characters of those pairs.
+	isPaired [unicode.MaxLatin1 + 1]bool
 }
 
 const (
@@ -35,20 +34,21 @@ func (l *legibility) addCharacter(previous, current rune) {
 	if previous == 0 || previous == current || max(previous, current) > unicode.MaxLatin1 {
 		return
 	}
-	for _, character := range []rune{previous, current} {
-		if !l.isPaired[character] {
-			l.isPaired[character] = true
-			l.characterCount++
-		}
-	}
+	l.isPaired[uint8(previous)], l.isPaired[uint8(current)] = true, true
 	l.pairCount++
-	if isOddPair(previous, current) {
+	if isLowerASCII := uint32(previous-'a') < 26 && uint32(current-'a') < 26; !isLowerASCII && isOddPair(previous, current) {
 		l.oddPairCount++
 	}
 }
 
 func (l *legibility) isLegible() bool {
-	return string(l.firstCharacters) != sequentialPrefix && (l.characterCount < minCharacterCount || 100*l.oddPairCount <= maxOddPercent*l.pairCount)
+	characterCount := 0
+	for _, isPaired := range l.isPaired {
+		if isPaired {
+			characterCount++
+		}
+	}
+	return string(l.firstCharacters) != sequentialPrefix && (characterCount < minCharacterCount || 100*l.oddPairCount <= maxOddPercent*l.pairCount)
 }
 
 func isOddPair(first, second rune) bool {

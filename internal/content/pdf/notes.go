@@ -61,10 +61,20 @@ func appendContainers(pending types.Array, objects ...types.Object) types.Array 
 
 // readDictionary writes the text of dictionary, and appends its children to pending.
 func (r *reader) readDictionary(dictionary types.Dict, pending types.Array) types.Array {
-	for _, key := range slices.Sorted(maps.Keys(dictionary)) {
+	keys := make([]string, 0, 16)
+	for key, value := range dictionary {
+		switch value.(type) {
+		case types.Integer, types.Float, types.Boolean:
+			// These hold no text, and lead to none.
+		default:
+			if !slices.Contains(skippedKeys, key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
 		switch {
-		case slices.Contains(skippedKeys, key):
-			continue
 		case key == "Contents" && dictionary["ByteRange"] != nil:
 			// These are the bytes of a signature.
 		case key == "RC" || key == "RV":

@@ -3,11 +3,14 @@ package pdf
 import (
 	"bytes"
 	"errors"
+	"io"
 	"reflect"
 	"strings"
+	"sync"
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/klauspost/compress/zlib"
 	"github.com/pdfcpu/pdfcpu/pkg/filter"
 	"github.com/pdfcpu/pdfcpu/pkg/pdfcpu/types"
 	"golang.org/x/text/encoding/charmap"
@@ -157,7 +160,7 @@ func (r *reader) decodeStream(object types.Object) []byte {
 		if !r.reserve(2 * limit) {
 			return nil
 		}
-		content, err := stream.DecodeLengthWithLimit(-1, int64(limit))
+		content, err := decodeWithLimit(&stream, limit)
 		r.sink.Release(2 * limit)
 		isTooLarge := errors.Is(err, filter.ErrDecodeLimitExceeded)
 		switch {
@@ -173,4 +176,56 @@ func (r *reader) decodeStream(object types.Object) []byte {
 		}
 		return nil
 	}
+}
+
+// inflater is a zlib decompressor with its output. Allocating them took longer than most streams take to decode.
+type inflater struct {
+	reader io.ReadCloser
+	output bytes.Buffer
+}
+
+var inflaterPool = sync.Pool{New: func() any { return new(inflater) }}
+
+// decodeWithLimit decodes an intact stream with only the usual filter itself, and leaves any other to pdfcpu, which
+// also repairs it.
+func decodeWithLimit(stream *types.StreamDict, maxBytes int) ([]byte, error) {
+	const maxPooledBytes = 256 << 10
+	filters := stream.FilterPipeline
+	if stream.Content != nil || len(filters) != 1 || filters[0].Name != filter.Flate || filters[0].DecodeParms != nil {
+		return stream.DecodeLengthWithLimit(-1, int64(maxBytes))
+	}
+	pooled, _ := inflaterPool.Get().(*inflater)
+	defer inflaterPool.Put(pooled)
+	err := pooled.inflate(stream.Raw, maxBytes)
+	content := pooled.output.Bytes()
+	if pooled.output.Cap() > maxPooledBytes {
+		pooled.output = bytes.Buffer{}
+	} else {
+		content = bytes.Clone(content)
+	}
+	switch {
+	case len(content) > maxBytes:
+		return nil, filter.ErrDecodeLimitExceeded
+	case err != nil:
+		return stream.DecodeLengthWithLimit(-1, int64(maxBytes))
+	default:
+		return content, nil
+	}
+}
+
+// inflate fills the output with up to one byte more than maxBytes.
+func (i *inflater) inflate(compressed []byte, maxBytes int) (err error) {
+	i.output.Reset()
+	input := bytes.NewReader(compressed)
+	// The pool must not keep the file alive.
+	defer input.Reset(nil)
+	if i.reader == nil {
+		i.reader, err = zlib.NewReader(input)
+	} else {
+		err = i.reader.(zlib.Resetter).Reset(input, nil)
+	}
+	if err == nil {
+		_, err = i.output.ReadFrom(io.LimitReader(i.reader, int64(maxBytes)+1))
+	}
+	return err
 }

@@ -111,16 +111,20 @@ func listOuterBlockBounds(lines []textLine, maxCount int, isCandidate func(start
 // may be a header or a footer that has the spacing of the text, as is usual beside double-spaced text.
 func listShortLineBounds(lines []textLine) (starts, ends []textLine) {
 	const maxWidthRatio, neighborCount = 0.75, 3
+	widths := make([]float64, len(lines))
+	for index := range lines {
+		widths[index] = lines[index].cellStart.measureWidth(lines[index].last)
+	}
 	isShort := func(index int) bool {
-		return slices.ContainsFunc(lines[max(0, index-neighborCount):min(len(lines), index+1+neighborCount)], func(other textLine) bool {
-			return lines[index].cellStart.measureWidth(lines[index].last) < maxWidthRatio*other.cellStart.measureWidth(other.last)
+		return slices.ContainsFunc(widths[max(0, index-neighborCount):min(len(lines), index+1+neighborCount)], func(other float64) bool {
+			return widths[index] < maxWidthRatio*other
 		})
 	}
 	for index := range lines {
-		if continuesBlock(lines, index) && isShort(index-1) {
+		if index > 0 && isShort(index-1) && continuesBlock(lines, index) {
 			starts = append(starts, lines[index])
 		}
-		if continuesBlock(lines, index+1) && isShort(index+1) && !isShort(index) {
+		if index+1 < len(lines) && isShort(index+1) && !isShort(index) && continuesBlock(lines, index+1) {
 			ends = append(ends, lines[index])
 		}
 	}
@@ -209,6 +213,7 @@ func measureLeading(lines []textLine, index int) float64 {
 
 // mergeLeftwardRuns joins the runs of a right-to-left line, each of which placeGlyph takes for a line.
 func mergeLeftwardRuns(runs []textLine) (lines []textLine) {
+	lines = make([]textLine, 0, len(runs))
 	for index, run := range runs {
 		if index == 0 || !runs[index-1].sharesLeftwardLine(&run) || len(lines[len(lines)-1].text) > maxPageLineBytes {
 			lines = append(lines, run)
@@ -228,5 +233,5 @@ func mergeLeftwardRuns(runs []textLine) (lines []textLine) {
 func (t *textLine) sharesLeftwardLine(next *textLine) bool {
 	_, above := t.last.measureOffset(next.first)
 	return math.Abs(above) < minScriptShift*t.last.size &&
-		strings.ContainsFunc(t.text+next.text, func(character rune) bool { return isRightToLeft(string(character)) })
+		(strings.ContainsFunc(t.text, isRightToLeftCharacter) || strings.ContainsFunc(next.text, isRightToLeftCharacter))
 }

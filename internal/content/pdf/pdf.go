@@ -97,7 +97,8 @@ type reader struct {
 func Read(ctx context.Context, content []byte, sink Sink) error {
 	r := &reader{ctx: ctx, sink: sink, fonts: map[identity]*font{}, forms: map[identity][]byte{}, visited: map[identity]bool{},
 		objectStreamBytes: map[int]int{}}
-	r.layout.reader = r
+	r.layout.reader, r.layout.layoutBuffers = r, layoutBufferPool.Get().(*layoutBuffers)
+	defer r.layout.releaseBuffers()
 	if !r.open(content) {
 		return r.err
 	}

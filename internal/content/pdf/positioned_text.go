@@ -21,13 +21,16 @@ type pageWord struct {
 	left, right, baseline, size float64
 	startOffset, endOffset      int
 	// written is the range of the word in the written text.
-	written textRange
+	written writtenRange
 	// nextIndex is the index of the word that follows it in its line, or -1. hasPrevious is true if it follows another.
 	nextIndex   int
 	hasPrevious bool
 	// isObjectStart is true if the word starts a text object or a drawn line.
 	isObjectStart bool
 }
+
+// writtenRange has no pointer, which makes a pageWord cheap to move.
+type writtenRange struct{ startOffset, endOffset int }
 
 type pageWords struct {
 	words []pageWord
@@ -40,8 +43,8 @@ type visualLine struct {
 	isReordered           bool
 }
 
-func (p *pageWords) addLine(line []lineGlyph) {
-	if line[0].placed.directionX < 0.99 || slices.ContainsFunc(line, func(drawn lineGlyph) bool { return isRightToLeft(drawn.text) }) {
+func (p *pageWords) addLine(line []lineGlyph, hasRightToLeft bool) {
+	if line[0].placed.directionX < 0.99 || hasRightToLeft {
 		return
 	}
 	firstIndex := 0
@@ -61,7 +64,7 @@ func (p *pageWords) addLine(line []lineGlyph) {
 		p.text = append(p.text, drawn.text...)
 		word := &p.words[len(p.words)-1]
 		word.right, word.endOffset = drawn.placed.x+drawn.placed.width, len(p.text)
-		word.written = textRange{startOffset: line[firstIndex].startOffset, endOffset: drawn.endOffset}
+		word.written = writtenRange{startOffset: line[firstIndex].startOffset, endOffset: drawn.endOffset}
 		if index > firstIndex && (drawn.text == "-" || drawn.text == "‐" || drawn.text == "\u00ad") {
 			word.written.endOffset = drawn.startOffset
 		}
@@ -76,14 +79,32 @@ func (w *pageWord) measureGap(next *pageWord) (gap float64, isAdjacent bool) {
 		math.Abs(next.baseline-w.baseline) < minLineShift*size && size < 2*min(w.size, next.size)
 }
 
+// findNeighbors returns the range of the sorted words whose baselines may be close enough to that of words[index]. An
+// adjacent word is less than twice its size.
+func (p *pageWords) findNeighbors(index int) (start, end int) {
+	baseline, maxShift := p.words[index].baseline, 2*minLineShift*p.words[index].size
+	for start = index; start > max(0, index-maxNeighborCount) && p.words[start-1].baseline-baseline <= maxShift; {
+		start--
+	}
+	for end = index; end < min(len(p.words), index+maxNeighborCount) && baseline-p.words[end].baseline <= maxShift; {
+		end++
+	}
+	return start, end
+}
+
 // listVisualLines sorts and links the words, and returns their lines from the top of the page.
 func (p *pageWords) listVisualLines() (lines []visualLine) {
 	words := p.words
 	slices.SortStableFunc(words, func(a, b pageWord) int { return cmp.Compare(b.baseline, a.baseline) })
 	for index := range words {
 		word, minGap := &words[index], math.Inf(1)
-		for other := max(0, index-maxNeighborCount); other < min(len(words), index+maxNeighborCount); other++ {
-			if gap, isAdjacent := word.measureGap(&words[other]); isAdjacent && gap < minGap && !words[other].hasPrevious {
+		for other, end := p.findNeighbors(index); other < end; other++ {
+			// The first tests of measureGap, without its division.
+			if candidate := &words[other]; candidate.hasPrevious || candidate.left <= word.left ||
+				candidate.left-word.right > 2*minColumnGap*1.01*word.size {
+				continue
+			}
+			if gap, isAdjacent := word.measureGap(&words[other]); isAdjacent && gap < minGap {
 				word.nextIndex, minGap = other, gap
 			}
 		}

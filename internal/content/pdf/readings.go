@@ -26,8 +26,6 @@ const (
 	markerCell = "\x06"
 	// markerRedrawn precedes a character that is either overprinted, or both the last of one cell and the first of the next.
 	markerRedrawn = "\x07"
-
-	allMarkers = markerScript + markerOptionalHyphen + markerSoftHyphen + markerFinalHyphen + markerWrap + markerCell + markerRedrawn
 )
 
 // readingsByMarker holds the displayed text of each marker, and its alternative.
@@ -44,7 +42,7 @@ func resolveMarkers(marked string) reading.Text {
 	const maxMarkBytes = 32
 	var value []byte
 	var alternatives []reading.Alternative
-	for index := strings.IndexAny(marked, allMarkers); index >= 0; index = strings.IndexAny(marked, allMarkers) {
+	for index := findMarker(marked); index >= 0; index = findMarker(marked) {
 		marker, readings := marked[index:index+1], readingsByMarker[marked[index:index+1]]
 		start := len(value) + index
 		value, marked = append(append(value, marked[:index]...), readings[0]...), marked[index+1:]
@@ -71,15 +69,33 @@ func resolveMarkers(marked string) reading.Text {
 	return reading.Text{Value: string(append(value, marked...)), Alternatives: alternatives}
 }
 
+// displayedBytesByByte holds the length of what resolveMarkers displays for each byte.
+var displayedBytesByByte = func() (lengths [256]uint8) {
+	for value := range lengths {
+		lengths[value] = 1
+	}
+	for marker, readings := range readingsByMarker {
+		lengths[marker[0]] = uint8(len(readings[0]))
+	}
+	return lengths
+}()
+
 // measureDisplayedText returns the length of the value of resolveMarkers.
-func measureDisplayedText(marked string) int {
-	byteCount := len(marked)
+func measureDisplayedText(marked string) (byteCount int) {
 	for index := range len(marked) {
-		if marked[index] >= markerScript[0] && marked[index] <= markerRedrawn[0] {
-			byteCount += len(readingsByMarker[marked[index:index+1]][0]) - 1
-		}
+		byteCount += int(displayedBytesByByte[marked[index]])
 	}
 	return byteCount
+}
+
+// findMarker returns the index of the first marker, or -1.
+func findMarker(marked string) int {
+	for index := range len(marked) {
+		if marked[index]-markerScript[0] <= markerRedrawn[0]-markerScript[0] {
+			return index
+		}
+	}
+	return -1
 }
 
 // writeText writes marked as it is displayed, and its alternatives.

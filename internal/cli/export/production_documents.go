@@ -32,6 +32,7 @@ var (
 	extensionByMediaType = map[string]string{
 		messageType: ".eml", "message/global": ".eml", "text/plain": ".txt", "text/html": ".html", "text/calendar": ".ics",
 		"image/png": ".png", "image/jpeg": ".jpg", "image/gif": ".gif", "application/pdf": ".pdf",
+		"application/pgp-signature": ".asc", "application/pkcs7-signature": ".p7s", "message/delivery-status": ".txt",
 	}
 	// fieldsByColumn lists, for a column of the load file, the fields of which the first with a value fills it.
 	fieldsByColumn = map[string][]string{

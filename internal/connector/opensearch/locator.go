@@ -33,7 +33,7 @@ func (c *connector) fetchLocatedRows(ctx context.Context, request source.PageReq
 	request.Cursor = source.Cursor{}
 	request.Limit = len(predicates)
 	matcher := match.Compile(request.Filter)
-	_, err = c.searchRows(ctx, m, request, m.buildIDClause(predicates), func(row *source.Row) error {
+	_, err = c.searchRows(ctx, m, request, m.buildIDClause(predicates), &indexCheck{}, func(row *source.Row) error {
 		if !matcher.Match(&row.Record) {
 			return nil
 		}

@@ -132,6 +132,7 @@ func (c *connector) KeepWarm(ctx context.Context) {
 		// The next request that needs a result meets the same failure, and reports it.
 		if m, err := c.reloadMapping(ctx); err == nil {
 			_, _ = c.loadVerifiedMapping(ctx, m)
+			c.prepareInlineCheck(ctx, m)
 		}
 		if sleep.For(ctx, mappingRefreshInterval) != nil {
 			return

@@ -85,6 +85,7 @@ type connector struct {
 	// verifiedMapping is the last result of loadVerifiedMapping.
 	verifiedMapping           atomic.Pointer[mapping]
 	isSettingsEndpointRefused atomic.Bool
+	inlineCheckSupport        atomic.Int32
 }
 
 // Open returns the connector of a source of type opensearch.
@@ -167,8 +168,8 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		return source.Cursor{}, cmp.Or(c.verifyIDType(ctx, mapping), err)
 	}
 	hasRows, next := false, source.Cursor{}
-	err = c.runWithIndexCheck(ctx, mapping, request.Filter, func() (err error) {
-		next, err = c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request), func(row *source.Row) error {
+	err = c.runWithIndexCheck(ctx, mapping, request.Filter, func(check *indexCheck) (err error) {
+		next, err = c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request), check, func(row *source.Row) error {
 			hasRows = true
 			return yield(row)
 		})
@@ -182,7 +183,10 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 }
 
 // searchRows yields the documents that match clause, which stands for the filter of request.
-func (c *connector) searchRows(ctx context.Context, m *mapping, request source.PageRequest, clause object, yield func(*source.Row) error) (source.Cursor, error) {
+func (c *connector) searchRows(
+	ctx context.Context, m *mapping, request source.PageRequest, clause object, check *indexCheck,
+	yield func(*source.Row) error,
+) (source.Cursor, error) {
 	after, err := keyset.DecodeCursor(request)
 	if err != nil {
 		return source.Cursor{}, err
@@ -191,9 +195,11 @@ func (c *connector) searchRows(ctx context.Context, m *mapping, request source.P
 	reader := hitReader{
 		connector: c, members: c.selectMembers(request), mapping: m, order: request.Order, yield: yield, body: hitBody{memory: request.Memory},
 		page: keyset.NewPage(request, after, c.capabilities, m.compareIDs), residual: request.Residual, lastKey: after,
-		suppliesSortKey: request.UsesContract && request.Order != source.OrderSource,
+		suppliesSortKey: request.UsesContract && request.Order != source.OrderSource, check: *check,
 	}
 	err = reader.readPage(ctx, request, clause)
+	// The count of requireIDs follows the inline check.
+	check.isPassed = reader.check.isPassed && !reader.hasExtremeID
 	if err == nil && reader.hasExtremeID {
 		err = c.requireIDs(ctx, m, clause)
 	}
@@ -248,12 +254,22 @@ func (c *connector) countDocuments(ctx context.Context, clause object) (int64, e
 
 // send returns a reply with status 200. A nil body makes a GET.
 func (c *connector) send(ctx context.Context, endpoint, parameters string, body object) (*http.Response, error) {
+	if body == nil {
+		return c.sendLines(ctx, endpoint, parameters)
+	}
+	return c.sendLines(ctx, endpoint, parameters, body)
+}
+
+// sendLines is send for a body of one line for each of lines.
+func (c *connector) sendLines(
+	ctx context.Context, endpoint, parameters string, lines ...object,
+) (*http.Response, error) {
 	address := c.indexURL.JoinPath(endpoint)
 	address.RawQuery = parameters
 	method, encoded := http.MethodGet, new(bytes.Buffer)
-	if body != nil {
+	for _, line := range lines {
 		method = http.MethodPost
-		if err := json.NewEncoder(encoded).Encode(body); err != nil {
+		if err := json.NewEncoder(encoded).Encode(line); err != nil {
 			return nil, source.Errorf(api.SourceReconfigured, "the cursor does not fit the type of id_field")
 		}
 	}
@@ -262,22 +278,31 @@ func (c *connector) send(ctx context.Context, endpoint, parameters string, body 
 		return nil, httpsource.ClassifyTransportError(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if len(lines) > 1 {
+		request.Header.Set("Content-Type", "application/x-ndjson")
+	}
 	response, err := c.sendRequest(request)
 	if err != nil {
 		return nil, err
 	}
 	if failure := httpsource.ClassifyStatus(response.StatusCode, response.Header); failure != nil {
 		defer response.Body.Close()
-		failure.Detail += describeErrorType(response)
-		// A shard that closes between the query and the fetch phase gives status 404. A retry has a new search context.
-		if response.StatusCode == http.StatusNotFound && strings.Contains(failure.Detail, "search_context_missing_exception") {
-			failure.Code = api.SourceUnreachable
-		}
-		// The mapping may have changed.
-		c.mapping.Store(nil)
-		return nil, failure
+		const maxErrorBytes = 4 << 10
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status alone is enough.
+		return nil, c.refineFailure(failure, response.StatusCode, body)
 	}
 	return response, nil
+}
+
+// refineFailure adds what the body of an error reply says to failure, and discards the mapping, which may have changed.
+func (c *connector) refineFailure(failure *source.Error, status int, body []byte) error {
+	failure.Detail += describeErrorType(body)
+	// A shard that closes between the query and the fetch phase gives status 404. A retry has a new search context.
+	if status == http.StatusNotFound && strings.Contains(failure.Detail, "search_context_missing_exception") {
+		failure.Code = api.SourceUnreachable
+	}
+	c.mapping.Store(nil)
+	return failure
 }
 
 var (
@@ -286,9 +311,7 @@ var (
 )
 
 // describeErrorType names the exception of an error reply, and its index. Its reason is left out, because it may quote a value.
-func describeErrorType(response *http.Response) string {
-	const maxBytes = 4 << 10
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxBytes)) // The status alone is enough.
+func describeErrorType(body []byte) string {
 	exception, index := errorTypePattern.FindSubmatch(body), errorIndexPattern.FindSubmatch(body)
 	switch {
 	case exception == nil:
@@ -305,6 +328,10 @@ func (c *connector) fetchDocument(ctx context.Context, endpoint, parameters stri
 	if err != nil {
 		return err
 	}
+	return decodeDocument(response, target)
+}
+
+func decodeDocument(response *http.Response, target any) error {
 	defer response.Body.Close()
 	document, err := httpsource.BufferBody(response, maxDocumentBytes, nil)
 	if err != nil {

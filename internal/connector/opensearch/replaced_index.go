@@ -16,13 +16,27 @@ import (
 // indexCheckParameters has local, so that the request needs no cluster manager.
 const indexCheckParameters = "expand_wildcards=all&local=true&filter_path=*.settings.index.uuid,*.aliases,*.data_stream"
 
-// runWithIndexCheck calls search, which translates filter for m, and then verifyIndexes. A search reply has no UUID, so only a later
-// request proves which indexes it has read.
-func (c *connector) runWithIndexCheck(ctx context.Context, m *mapping, filter query.Filter, search func() error) error {
+// indexCheck is the state of the inline check during one page.
+type indexCheck struct {
+	isInline bool
+	// isPassed is true if the UUIDs were unchanged after the last request of the page.
+	isPassed bool
+}
+
+// runWithIndexCheck calls search, which translates filter for m, and then verifyIndexes unless the inline check has
+// passed. The hits of a search have no UUID, so only a later request or search proves which indexes it has read.
+func (c *connector) runWithIndexCheck(
+	ctx context.Context, m *mapping, filter query.Filter, search func(*indexCheck) error,
+) error {
+	var check indexCheck
 	if _, terms := filter.SplitRangeBounds(); terms.Kind == query.KindTrue {
-		return search()
+		return search(&check)
 	}
-	if err := runWithinLimits(ctx, search); err != nil {
+	check.isInline = c.inlineCheckSupport.Load() == supportConfirmed && m.allowsInlineCheck()
+	if err := runWithinLimits(ctx, func() error { return search(&check) }); err != nil || check.isPassed {
+		return err
+	}
+	if isUnchanged, err := c.detectInlineCheck(ctx, m); isUnchanged || err != nil {
 		return err
 	}
 	return c.verifyIndexes(ctx, m)
@@ -60,6 +74,8 @@ func (c *connector) verifyIndexes(ctx context.Context, m *mapping) error {
 		if names := slices.AppendSeq([]string{name, index.DataStream}, maps.Keys(index.Aliases)); slices.ContainsFunc(names, m.hasIndex) {
 			c.mapping.Store(nil)
 			c.verifiedMapping.Store(nil)
+			// A replaced index may be why detectInlineCheck found no expected UUID.
+			c.inlineCheckSupport.CompareAndSwap(supportRefused, supportUnknown)
 			return source.Errorf(api.SourceUnreachable, "an index was replaced, and the mapping will be read again")
 		}
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
@@ -78,10 +77,6 @@ func TestIndexReplacedUnderItsNameLosesNoRow(t *testing.T) {
 
 func TestIndexReplacedBetweenItsCheckAndItsSearchLosesNoRow(t *testing.T) {
 	checkReplacedIndex(t, true, false)
-}
-
-func TestOpenSearchPageWithAConditionTakesOneRoundTrip(t *testing.T) {
-	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) { assert.LessOrEqual(t, countRoundTrips(t, "owner:ann", false), 1) })
 }
 
 func TestIndexCheckAddsARoundTripOnlyToASearchWithACondition(t *testing.T) {

@@ -101,6 +101,9 @@ type hitReader struct {
 	yield     func(*source.Row) error
 	// suppliesSortKey is true if the earliest time of each row must be that of its key.
 	suppliesSortKey bool
+	check           indexCheck
+	// shards belongs to the last response.
+	shards *shardCounts
 
 	body    hitBody
 	decoder *json.Decoder
@@ -115,15 +118,32 @@ type hitReader struct {
 }
 
 func (r *hitReader) readReply(body io.Reader) error {
+	r.openReply(body)
+	if err := r.readResponse(); err != nil {
+		return err
+	}
+	return r.readEnd()
+}
+
+func (r *hitReader) openReply(body io.Reader) {
 	r.body.reader, r.body.byteCount, r.body.err = body, 0, nil
 	r.body.maxByteCount = r.connector.capabilities.MaxRowBytes + maxUnusedHitBytes
 	r.decoder = json.NewDecoder(&r.body)
+}
+
+// readResponse reads the object that answers one search.
+func (r *hitReader) readResponse() error {
 	var (
+		status      int
+		failure     json.RawMessage
 		hasTimedOut bool
-		shards      *shardCounts
 		clusters    shardCounts
 	)
-	targets := map[string]any{"timed_out": &hasTimedOut, "_shards": &shards, "_clusters": &clusters}
+	r.shards = nil
+	targets := map[string]any{"timed_out": &hasTimedOut, "_shards": &r.shards, "_clusters": &clusters}
+	if r.check.isInline {
+		targets["status"], targets["error"] = &status, &failure
+	}
 	err := r.readObject(func(name string) error {
 		if name == "hits" {
 			return r.readObject(r.readHits)
@@ -133,18 +153,24 @@ func (r *hitReader) readReply(body io.Reader) error {
 	switch {
 	case err != nil && !r.isResumable(err):
 		return err
+	case failure != nil:
+		return r.connector.classifyResponseError(status, failure)
 	case hasTimedOut:
 		return source.Errorf(api.SourceTimeout, "the search timed out in the cluster")
 	case clusters.Successful < clusters.Total:
 		return source.Errorf(api.SourceUnreachable, "only %d of %d clusters answered", clusters.Successful, clusters.Total)
 	case err != nil: // The hits before the error count, so they must not be partial results.
-		return cmp.Or(shards.checkComplete(), err)
+		return cmp.Or(r.shards.checkComplete(), err)
 	}
-	// Reading to the end verifies the checksum of gzip, and lets the connection be used again.
+	return nil
+}
+
+// readEnd verifies the checksum of gzip and the counts of shards, and lets the connection be used again.
+func (r *hitReader) readEnd() error {
 	if _, err := r.decoder.Token(); !errors.Is(err, io.EOF) {
 		return r.classifyError(err)
 	}
-	return shards.checkComplete()
+	return r.shards.checkComplete()
 }
 
 func (r *hitReader) classifyError(err error) error {

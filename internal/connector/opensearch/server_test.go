@@ -35,6 +35,7 @@ func TestServer(t *testing.T) {
 	t.Run("ExtremeIDs", f.testExtremeIDs)
 	t.Run("ResultWindow", f.testResultWindow)
 	t.Run("MovedAlias", f.testMovedAlias)
+	t.Run("InlineCheck", f.testInlineCheck)
 	t.Run("Failures", f.testFailures)
 }
 
@@ -149,4 +150,25 @@ func (f fixture) testResultWindow(t *testing.T) {
 	entry := f.LoadDocuments(t, "capped", `"amount": {"type": "double"}`)
 	f.Send(t, http.MethodPut, "/capped/_settings", `{"index.max_result_window": 20}`)
 	assert.Len(t, conformance.SearchIDs(t, conformance.NewSubject(t, Open, entry).OpenConnector(t), "*"), len(conformance.ListDocuments()))
+}
+
+// testInlineCheck counts the requests of a page on indexes of several shards, one of which is then replaced.
+func (f fixture) testInlineCheck(t *testing.T) {
+	createIndex := func(name string, key int) {
+		f.Send(t, http.MethodPut, "/"+name, `{"settings": {"number_of_shards": 3}, "mappings": {"properties":
+			{"key": {"type": "long"}, "owner": {"type": "keyword"}}}}`)
+		f.IndexDocuments(t, name, []string{fmt.Sprintf(`{"key": %d, "owner": "ann"}`, key)})
+	}
+	createIndex("inline-1", 1)
+	createIndex("inline-2", 2)
+	opened := f.newSubject(t, "index: inline-*\nid_field: key\nfields: {owner: {type: keyword}}").OpenConnector(t)
+	profilePage(t, opened, "owner:ann", 2)
+	assert.EqualValues(t, 1, profilePage(t, opened, "owner:ann", 2).RequestCount)
+
+	f.Send(t, http.MethodDelete, "/inline-2", "")
+	createIndex("inline-2", 3)
+	request := conformance.NewRequest(t, opened, "owner:ann")
+	conformance.RequireFailure(t, opened, request, api.SourceUnreachable, "an index was replaced")
+	profilePage(t, opened, "owner:ann", 2)
+	assert.EqualValues(t, 1, profilePage(t, opened, "owner:ann", 2).RequestCount)
 }

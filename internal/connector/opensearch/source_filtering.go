@@ -54,7 +54,14 @@ func (r *hitReader) searchRemainingHits(ctx context.Context, request source.Page
 	}
 	body["size"] = r.remainingHitCount
 	r.connector.addProjection(body, r.mapping, request, r.filtering != filterNever)
-	response, err := r.connector.send(ctx, "_search", searchParameters, body)
+	if r.check.isInline {
+		return r.searchWithInlineCheck(ctx, body)
+	}
+	return r.searchWithoutCheck(ctx, body)
+}
+
+func (r *hitReader) searchWithoutCheck(ctx context.Context, search object) error {
+	response, err := r.connector.send(ctx, "_search", searchParameters, search)
 	if err != nil {
 		return err
 	}

@@ -5,9 +5,6 @@ import (
 	"encoding/xml"
 	"net/url"
 	"strconv"
-	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/objectstore"
@@ -18,8 +15,6 @@ import (
 const (
 	// maxEntryBytes bounds the XML of one object, whose key may triple by its escapes.
 	maxEntryBytes = 8 << 10
-	// maxParallelLevelCount bounds the enclosing directories that are listed at once.
-	maxParallelLevelCount = 8
 	// maxEmptyReplyCount bounds the consecutive replies that are truncated and hold no key. S3 sends them for long runs of delete markers.
 	maxEmptyReplyCount = 10_000
 )
@@ -102,70 +97,6 @@ func (c *connector) requireListing(ctx context.Context, request listRequest, mem
 		return nil, refused.failure
 	}
 	return reply, err
-}
-
-func (c *connector) ListObjects(
-	ctx context.Context, request objectstore.ListRequest, memory *extract.Memory,
-) (*objectstore.Listing, error) {
-	reply, err := c.continueListing(ctx, listRequest{request.Prefix, request.After, request.MaxCount}, memory)
-	if err != nil {
-		return nil, err
-	}
-	return &objectstore.Listing{Contents: reply.Contents, IsTruncated: reply.IsTruncated}, nil
-}
-
-// continueListing is requireListing for a request that may start inside a directory below its prefix.
-//
-// It never sends one. When MinIO starts after a key in "a/", it counts the objects of siblings such as "a-old/" toward
-// max-keys, and then leaves keys out or reports a false end (journal/decisions/s3-positions.md). So the rest of the key's own
-// directory is listed first, and then, if that is short, the rest of each enclosing one.
-func (c *connector) continueListing(ctx context.Context, request listRequest, memory *extract.Memory) (*listing, error) {
-	request.maxCount = max(request.maxCount, objectstore.MinListedCount)
-	directory := objectstore.GetDirectory(max(request.after, request.prefix), request.prefix)
-	reply, err := c.listDirectory(ctx, listRequest{directory, request.after, request.maxCount}, request.prefix, memory)
-	for err == nil && !reply.IsTruncated && directory != request.prefix {
-		missingCount := request.maxCount - len(reply.Contents)
-		if missingCount <= 0 {
-			reply.IsTruncated = true
-			break
-		}
-		var parts []*directoryRest
-		group, ctx := errgroup.WithContext(ctx)
-		for directory != request.prefix && len(parts) < maxParallelLevelCount {
-			// "0" follows "/", so this is the least key after the directory.
-			part := &directoryRest{firstKey: strings.TrimSuffix(directory, "/") + "0"}
-			parts, directory = append(parts, part), objectstore.GetDirectory(part.firstKey, request.prefix)
-			following := listRequest{directory, part.firstKey, max(missingCount, objectstore.MinListedCount)}
-			group.Go(func() error {
-				part.first, part.firstErr = c.FindObject(ctx, part.firstKey)
-				return nil
-			})
-			group.Go(func() (err error) {
-				part.following, err = c.listDirectory(ctx, following, request.prefix, memory)
-				return err
-			})
-		}
-		err = group.Wait()
-		for index := 0; err == nil && index < len(parts) && !reply.IsTruncated; index++ {
-			if parts[index].firstErr != nil && !parts[index].following.IsDenied {
-				return nil, parts[index].firstErr
-			}
-			if first := parts[index].first; first != nil {
-				reply.Contents = append(reply.Contents, *first)
-			}
-			reply.Contents = append(reply.Contents, parts[index].following.Contents...)
-			reply.IsTruncated = parts[index].following.IsTruncated
-		}
-	}
-	return reply, err
-}
-
-// directoryRest is the part of a directory from firstKey on. It takes two requests, since start-after is exclusive.
-type directoryRest struct {
-	firstKey  string
-	first     *object
-	firstErr  error
-	following *listing
 }
 
 func (c *connector) FindObject(ctx context.Context, key string) (*object, error) {

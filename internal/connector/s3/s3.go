@@ -52,6 +52,8 @@ type connector struct {
 	client      *http.Client
 	admission   *httpsource.Admission
 	keyEncoding atomic.Pointer[keyEncoding]
+	// directorySizes decides only when the enclosing directories are requested.
+	directorySizes sizeEstimator
 }
 
 // Open returns the connector of a source of type s3.

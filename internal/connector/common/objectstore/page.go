@@ -136,7 +136,7 @@ func (r *Reader) FetchPage(ctx context.Context, request source.PageRequest, yiel
 
 // listEntries fills o.entries, and returns the cursor after the keys that it has passed.
 func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
-	request, maxCursorBytes := ListRequest{Prefix: o.prefix}, o.capabilities.MaxCursorBytes
+	request, maxCursorBytes := ListRequest{Prefix: o.prefix, AllowsRemainder: true}, o.capabilities.MaxCursorBytes
 	current, err := o.restorePosition(ctx, o.Cursor, request.Prefix, o.extractor.Memory)
 	if err != nil {
 		return source.Cursor{}, err
@@ -158,20 +158,38 @@ func (o *operation) listEntries(ctx context.Context) (source.Cursor, error) {
 		if err != nil {
 			return source.Cursor{}, err
 		}
-		for _, listed := range reply.Contents {
-			advanced := current.advance(listed.Key[len(request.Prefix):], maxCursorBytes)
-			if isPassed, err := o.addEntry(listed, current.key, advanced); err != nil || !isPassed {
-				return source.NewCursor(string(current.encode(maxCursorBytes))), err
-			}
-			current = advanced
-			o.ordinal++
-		}
-		if !reply.IsTruncated {
+		switch isPassed, err := o.passListing(reply, &current); {
+		case err != nil || !isPassed:
+			return source.NewCursor(string(current.encode(maxCursorBytes))), err
+		case !reply.IsTruncated:
 			return source.Cursor{}, nil
 		}
 		request.MaxCount = MaxListedCount
 	}
 	return source.NewCursor(string(current.encode(maxCursorBytes))), nil
+}
+
+// passListing calls addEntry for the objects of reply, and advances current. It replaces reply by its remainder if it
+// needs that. It returns false if the entries are complete before the end of the listing.
+func (o *operation) passListing(reply *Listing, current *position) (isPassed bool, _ error) {
+	for {
+		for _, listed := range reply.Contents {
+			advanced := current.advance(listed.Key[len(o.prefix):], o.capabilities.MaxCursorBytes)
+			if isPassed, err := o.addEntry(listed, current.key, advanced); err != nil || !isPassed {
+				return false, err
+			}
+			*current = advanced
+			o.ordinal++
+		}
+		if reply.ListRemainder == nil {
+			return true, nil
+		}
+		remainder, err := reply.ListRemainder()
+		if err != nil {
+			return false, err
+		}
+		*reply = *remainder
+	}
 }
 
 // addEntry passes over listed, which follows previousKey, or makes it an entry. It returns false if the reply has no room for it.

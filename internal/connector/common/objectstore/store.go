@@ -38,12 +38,16 @@ type Store interface {
 type ListRequest struct {
 	Prefix, After string
 	MaxCount      int
+	// AllowsRemainder lets the store leave the objects that need further requests to Listing.ListRemainder.
+	AllowsRemainder bool
 }
 
 // Listing is the reply to a ListRequest.
 type Listing struct {
 	Contents    []Object
 	IsTruncated bool
+	// ListRemainder, if set, returns the second part of the listing, and its IsTruncated. Either part may be empty.
+	ListRemainder func() (*Listing, error)
 }
 
 // Object is one entry of a listing. The names of its fields are those of S3.

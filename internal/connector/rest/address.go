@@ -27,12 +27,12 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 		}
 		sent.offset = address * rowsPerAddress
 	}
-	read, err := c.readContinuousPage(ctx, sent)
+	read, counts, err := c.readPageWithUnitCounts(ctx, sent)
 	if httpsource.HasCode(err, api.SourceInvalidResponse) && c.isBeyondTotal(ctx, sent) {
 		return &batch{}, nil
 	}
 	if err == nil {
-		err = c.checkGiteaUnits(ctx, request, read)
+		err = c.checkGiteaUnits(ctx, request, read, counts)
 	}
 	if err == nil && read.isLast {
 		if isRepeated, err := c.isRepeatedPage(ctx, read); isRepeated || err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -43,6 +44,8 @@ type connector struct {
 	// addedFields are those that the connector declares and fills itself.
 	addedFields []string
 	admission   *httpsource.Admission
+	// countedUnits is shared by the copies of the connector.
+	countedUnits *atomic.Pointer[unitSelection]
 	// addressID is the result of pinning.GetScopeID.
 	addressID string
 	// discoveryHash is the result of pinning.HashPartitionDiscovery.
@@ -68,6 +71,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		settings:  settings, addressID: pinning.GetScopeID(settings),
 	}
 	c.environment = environment
+	c.countedUnits = new(atomic.Pointer[unitSelection])
 	if c.recognizer, err = ocr.Open(settings); err != nil {
 		return nil, err
 	}

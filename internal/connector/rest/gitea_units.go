@@ -57,30 +57,39 @@ func (o *options) selectGiteaUnits() {
 }
 
 // checkGiteaUnits asks for each unit that read lacks. Gitea omits a unit that is disabled or not granted from its list without
-// notice, but refuses a request for only that type.
-func (c *connector) checkGiteaUnits(ctx context.Context, request source.PageRequest, read *page) error {
+// notice, but refuses a request for only that type. counts can make that request unnecessary.
+func (c *connector) checkGiteaUnits(
+	ctx context.Context, request source.PageRequest, read *page, counts unitCounts,
+) error {
 	hasType := len(c.Request.Query["type"]) > 0 || c.baseURL.Query().Has("type")
 	if !c.isGitea() || c.Request.Path != giteaRepositoryPath+"/issues" || hasType {
 		return nil
 	}
-	for _, unit := range giteaUnits {
+	var lacking, hasRows unitSelection
+	for index, unit := range giteaUnits {
 		isOfUnit := func(item gjson.Result) bool { return item.Get("pull_request").IsObject() == unit.isPullRequest }
-		if slices.ContainsFunc(read.items, isOfUnit) {
+		lacking[index], hasRows[index] = !slices.ContainsFunc(read.items, isOfUnit), counts[index] > 0
+		if !lacking[index] || counts.provesListed(index, read.total) {
 			continue
 		}
-		if err := httpsource.RetryRowRequest(ctx, func() error { return c.checkGiteaUnit(ctx, request, read, unit) }); err != nil {
+		err := httpsource.RetryRowRequest(ctx, func() error {
+			if isHidden, err := c.isGiteaUnitHidden(ctx, request.Memory, unit); !isHidden {
+				return err
+			}
+			lacking[index] = false // A hidden unit has no count.
+			return c.checkHiddenUnit(ctx, request, read, unit)
+		})
+		if err != nil {
 			return err
 		}
 	}
+	c.countedUnits.Store(selectCountedUnits(lacking, hasRows))
 	return nil
 }
 
-// checkGiteaUnit fails if unit is hidden, and is declared or has rows. A hidden unit may have closed rows that nothing shows, so any
+// checkHiddenUnit fails if unit is declared or has rows. A hidden unit may have closed rows that nothing shows, so any
 // other makes the source unverified.
-func (c *connector) checkGiteaUnit(ctx context.Context, request source.PageRequest, read *page, unit giteaUnit) error {
-	if isHidden, err := c.isGiteaUnitHidden(ctx, request.Memory, unit); !isHidden {
-		return err
-	}
+func (c *connector) checkHiddenUnit(ctx context.Context, request source.PageRequest, read *page, unit giteaUnit) error {
 	repository, err := c.fetchGiteaRepository(ctx, request.Memory)
 	if err != nil {
 		return err

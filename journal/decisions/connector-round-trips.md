@@ -66,6 +66,44 @@ Three words on two fields of 130 documents took 669 ms. Timed alone, `.{127}.*|.
 word, took 39.8 ms a search against 6.1 ms for a literal. Its two branches alone take 7.7 and 6.2 ms. As two clauses the
 page takes 204 ms.
 
+## OpenSearch: the check of the UUIDs
+
+A search with a condition is translated for the mapping that the connector knows, so a later request must prove that
+[no index was replaced](../bugs/opensearch/opensearch-index-replaced.md). That request was a second round trip.
+
+| Option | Result |
+| --- | --- |
+| Send the check beside the search | It misses a replacement between the two. |
+| The UUID as the index of the request, or in a query on `_index` | Status 404, and no match. |
+| `explain` and `profile` | The reply has no UUID. |
+| Send checks while searches are in flight, and accept one that was sent less than the link's least round trip before the reply | Not built. It takes about 1.2 round trips, and is wrong when a route becomes shorter than the measured one. |
+| **`_msearch` with `max_concurrent_searches=1`, and an invalid second search** | Chosen. Its `query_shard_exception` has the UUID of each index. |
+
+The last was at first rejected, because correctness would depend on the members of an error reply. It does not if the reply can only
+confirm: unless it has every expected UUID, the separate request follows as before. A connector tries the invalid search alone first, so an
+account without the permission never sends a page that way. The search is limited to shard 0, and to sources of up to 64 indexes.
+
+## S3: the enclosing directories
+
+[No listing starts inside a directory below its prefix](s3-positions.md), so a page listed the rest of its directory, and then the enclosing
+ones. With a filter it asks for 16 keys a row, so it went on even when the first listing held the page.
+
+| Option | Result |
+| --- | --- |
+| Always send all listings at once | One round trip, but 5 to 8 listings where one suffices. |
+| A bit in the cursor for "near the end" | Not built. A cursor must not depend on the limit, so every listing would have to read a fixed margin of further keys. |
+| **List the enclosing directories only if the rows are incomplete** | Chosen. A page that ends inside its directory takes one listing and one round trip. |
+| **Send them at once if the mean directory has at most 4 times the requested keys** | Chosen. The mean is that of the node's recent listings. It changes no reply, since the same requests are evaluated in the same order. |
+
+## Gitea: the probe for a hidden unit
+
+A list that lacks issues or pull requests was followed by a request for only that unit, which Gitea refuses if it is hidden. The engine reads adjacent pages
+twice, to prove that they join, so a next page took four round trips.
+
+The same probe beside the list would miss a unit that is hidden between the two. A count does not: a unit without rows has none to hide,
+and otherwise the counts of both units must add up to the total of the list. If neither holds, the probe follows as before. The counts
+are sent only if the previous list lacked a unit. The second read of the pages remains.
+
 ## What remains
 
 **A word search over IMAP** downloads the messages, 100 a request, because the server's text search loses matches

@@ -35,7 +35,7 @@ enclosing one still emits its next entry, so a listing can also have a gap. With
 directory `report/` beside `report-old/` has that shape.
 
 So no request starts inside a directory below its prefix. The rest of the key's own directory is listed first. If that is short, the rest
-of each enclosing one is listed in one more round trip, at two requests a level. Every store gets these requests, since a proxy may hide
+of each enclosing one is listed, at two requests a level, [often in the same round trip](connector-round-trips.md#s3-the-enclosing-directories). Every store gets these requests, since a proxy may hide
 which one it is.
 
 ## Filters

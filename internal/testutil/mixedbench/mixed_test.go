@@ -139,7 +139,26 @@ func reportDurations(b *testing.B, name string, pages []timedPage, roundTrip tim
 		b.ReportMetric(float64(page.duration)/float64(roundTrip), name+statistic+"-rtt")
 	}
 	b.ReportMetric(0, "ns/op")
+	reportSourceWork(b, name, pages)
 	logSlowestSource(b, "slowest "+name, slowest)
+}
+
+// reportSourceWork reports the mean of a page's source requests, and of the most round trips to one of its sources.
+func reportSourceWork(b *testing.B, name string, pages []timedPage) {
+	var requestCount, roundTripCount int64
+	for _, page := range pages {
+		if page.profile == nil {
+			return
+		}
+		var maxRoundTripCount int64
+		for _, source := range page.profile.Sources {
+			requestCount += source.Requests
+			maxRoundTripCount = max(maxRoundTripCount, source.RoundTrips)
+		}
+		roundTripCount += maxRoundTripCount
+	}
+	b.ReportMetric(float64(requestCount)/float64(len(pages)), name+"-requests")
+	b.ReportMetric(float64(roundTripCount)/float64(len(pages)), name+"-round-trips")
 }
 
 func logSlowestSource(b *testing.B, label string, page timedPage) {

@@ -16,6 +16,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [connector-review](connector-review.md) | Reading the connectors against their systems |
 | [connector-round-trips](connector-round-trips.md) | Round trips of the connectors |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 311a144 cost on the main workloads |
+| [directory-and-mysql](directory-and-mysql.md) | The sources `directory` and `mysql` |
 | [export-manifest](export-manifest.md) | Item hashes, originals and the manifest |
 | [export-memory](export-memory.md) | The memory of concurrent exports |
 | [fail-safe-extraction](fail-safe-extraction.md) | Files that were neither searched nor listed |
@@ -39,6 +40,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [markup-in-fields](markup-in-fields.md) | Markup in the fields of a source |
 | [matter-terms](matter-terms.md) | People, samples, expressions and productions |
 | [navigation](navigation.md) | Counts, start times and the previous page |
+| [ocr](ocr.md) | OCR at a gateway |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
 | [positions](positions.md) | A position is a key |

@@ -64,6 +64,27 @@ Wrong guesses:
 - Counting a parsed PDF object's memory as work. Two real manuals were cut at the limit after 1.2 s.
 - A header of five million fields was taken for mail: 179 MiB, and no text. A header must now end within 256 KiB.
 
+## A faster extraction with the same text
+The aim was three times the speed, and no format reached it. `-bench 'ReadFile/./lines=100000' -cpu 1` reads 3.4 MB of text. Unlike
+the other times here, these are medians of three runs on an idle machine.
+
+| format | before, ms | after, ms | gain |
+| --- | --- | --- | --- |
+| DOCX | 131 | 53 | 2.5 |
+| XLSX | 202 | 74 | 2.7 |
+| PPTX | 137 | 57 | 2.4 |
+| ODT | 84 | 42 | 2.0 |
+| PDF | 605 | 328 | 1.8 |
+| ZIP, which holds that PDF | 657 | 337 | 2.0 |
+
+- **XML.** A scanner reads plain tags without copying them. At the first irregular one, the HTML tokenizer takes over the rest of the
+  part, so damaged files read as before. A differential test and `FuzzPlainScanner` compare the two.
+- **PDF.** Glyphs are passed by pointer, and ASCII skips the tests for other scripts.
+- **Both** reuse their inflaters and buffers. The changes were not timed separately.
+
+The old and the new code gave the same results for 2,576 files: public samples, and 1,500 random PDFs. Real PDFs gain less than
+the benchmark, because pdfcpu's parser takes 20 to 40% of their time and the rest of the profile is flat.
+
 ## Each connector, end to end
 `-bench SearchWords`: one node with default settings, a round trip of 100 ms, a word that 1 record in 10 has, three runs. A file is a
 PDF or DOCX of 3,000 words.

@@ -83,6 +83,9 @@ The last was at first rejected, because correctness would depend on the members 
 confirm: unless it has every expected UUID, the separate request follows as before. A connector tries the invalid search alone first, so an
 account without the permission never sends a page that way. The search is limited to shard 0, and to sources of up to 64 indexes.
 
+The cluster's CPU is about the same either way: 600 pages on three shards took 7.8 to 8.5 s with the second search, and 7.7 to 8.8 s with the
+separate request, in alternating runs on a shared host after a first one that warmed the JVM.
+
 ## S3: the enclosing directories
 
 [No listing starts inside a directory below its prefix](s3-positions.md), so a page listed the rest of its directory, and then the enclosing
@@ -103,6 +106,27 @@ twice, to prove that they join, so a next page took four round trips.
 The same probe beside the list would miss a unit that is hidden between the two. A count does not: a unit without rows has none to hide,
 and otherwise the counts of both units must add up to the total of the list. If neither holds, the probe follows as before. The counts
 are sent only if the previous list lacked a unit. The second read of the pages remains.
+
+## What each of these three changes gained
+
+The mean of 29 next pages with a pushed filter, from the pages' profiles. The rows "before" are typical pages of the earlier code.
+
+```sh
+scripts/benchmark-servers -pages 30 -bench 'MixedFederation/(opensearch|s3|gitea|all)/^(newest_)?pushed'
+```
+
+| Source | Change | Round trips | Requests |
+| --- | --- | --- | --- |
+| OpenSearch | before | 2 | 2 |
+| | the second search, in either order | 1.00 | 1.0 |
+| S3, 417 keys in a directory | before | 2 | 7 |
+| | enclosing directories only if the rows are incomplete | 1.52 | 4.1 |
+| | and at once if that is likely | 1.00 | 7.0 |
+| Gitea | before | 4 | 12 |
+| | counts beside the list | 2.07 | 12.0 |
+| All servers | all changes, and those of [IMAP](imap-round-trips.md) | 1.14; 1.03 in `newest` | 10.6; 8.2 |
+
+On S3 the last half of a round trip costs three requests a page, which restores the earlier number.
 
 ## What remains
 

@@ -135,10 +135,16 @@ func (r *RangeIterator) passEndOfRanges(head *keyRange, next *rangeBatch) {
 
 // forgetAbsentTail makes the end of last, the last batch, lead to the rows without a key that arrive later.
 func (r *RangeIterator) forgetAbsentTail(last *Batch) {
-	if r.rules.segment == segmentTrailing && r.position.tail == tailAbsent && r.position.key.HasValue() {
-		r.position.tail = tailUnknown
-		r.replaceEndCheckpoint(last)
+	if r.rules.segment != segmentTrailing || r.position.tail != tailAbsent || !r.position.key.HasValue() {
+		return
 	}
+	r.position.tail = tailUnknown
+	end := Checkpoint{RowCount: last.RowCount, Continuation: r.getContinuation()}
+	// Without its cursor, a page that stops before this end would make the next one search a loose range again.
+	if former, isFound := last.Resumer.GetContinuation(last.RowCount); isFound && r.position.isRangeLoose {
+		end.Continuation.Hint = former.Continuation.Hint
+	}
+	last.Resumer = endResumer{Resumer: last.Resumer, end: end}
 }
 
 // replaceEndCheckpoint makes the position, without a cursor, the continuation at the end of batch.

@@ -130,6 +130,7 @@ func TestLiveSources(t *testing.T) {
 	runOnFakeClock(t, "a backfill before the only consumed tie of a falsely declared order", func(t *testing.T) { checkLiveWalk(t, 70013878) })
 	runOnFakeClock(t, "an unread tie that replaces the consumed ones in such an order", func(t *testing.T) { checkLiveWalk(t, 71003359) })
 	runOnFakeClock(t, "a deletion during a replay masks a move of consumed rows", func(t *testing.T) { checkLiveWalk(t, 82009088) })
+	runOnFakeClock(t, "short replies with a false tie order before a row without a time", func(t *testing.T) { checkLiveWalk(t, 9001105) })
 }
 
 // Two replays alternate: one checks a duplicate candidate and rejects the anchor, and the next accepts it and raises that candidate.

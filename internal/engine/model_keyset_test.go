@@ -24,5 +24,5 @@ func TestChangesAroundKeysetPositions(t *testing.T) {
 func TestNavigationOfChangingKeysets(t *testing.T) {
 	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
 		checkNavigationOf(t, random, pick(random, 0, 0, 0.1), newKeysetModelSource)
-	})
+	}, 9000110)
 }

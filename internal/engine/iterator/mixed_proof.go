@@ -311,6 +311,11 @@ func (p *mixedProof) completeLocation(rows, completed *window, found location, i
 	if found.outcome != outcomeFound || p.keyed.rules != p.fixedRules {
 		return found, nil
 	}
+	// The ids contradict this cut, so a shorter window without the rows that lack a key needs the same rules to find it.
+	if plain := (keyedProof{keyedPosition: p.keyed.keyedPosition, rules: p.plainRules}); found.cut < len(rows.rows) {
+		next := &rows.rows[found.cut]
+		p.hasUnkeyedTies = p.hasUnkeyedTies || next.Key.HasValue() && plain.isBeforeAnchor(next)
+	}
 	// No id shows a cycle among these ties.
 	if p.keyed.rules = p.looseRules; p.keyed.repeatsTies(completed.rows, found.cut) {
 		return missed, newLeadBackError()

@@ -25,6 +25,7 @@ import (
 var (
 	changeSeedCount = flag.Int("samples.seeds", 0, "the number of walks that TestGenerateChangeSamples draws")
 	fillsTokens     = flag.Bool("samples.full", false, "each of those walks is as large as the release accepts")
+	countsRows      = flag.Bool("samples.counts", false, "each of those walks is an interrupted count")
 )
 
 // changeSampler draws one sample from a node of the release.
@@ -171,6 +172,43 @@ func (s *changeSampler) findLostRow(search api.SearchRequest, sources []*modelSo
 	return nil
 }
 
+// drawCheckpoint interrupts a count over the sources that keep their contract.
+func (s *changeSampler) drawCheckpoint(search api.SearchRequest, sources []*modelSource) error {
+	search.StartTime, search.Sources = "", nil
+	for _, served := range sources {
+		if served.keepsContract() {
+			search.Sources = append(search.Sources, served.name)
+		}
+	}
+	if search.Sources == nil {
+		return errors.New("no source keeps its contract")
+	}
+	s.model.interruptedWalkNames.Store(s.WalkName, true)
+	checkpoint := readCount(s.t, s.walk.url, search)
+	s.model.interruptedWalkNames.Delete(s.WalkName)
+	if checkpoint.End || checkpoint.PageToken == "" || checkpoint.Count == 0 {
+		return errors.New("the count has no checkpoint with a tally")
+	}
+	s.Kind, s.Token, s.Rows = "count", checkpoint.PageToken, formatCounts(readCount(s.t, s.walk.url, search))
+	return nil
+}
+
+// drawSample returns an error if the release refuses its search, or fails its own token.
+func (s *changeSampler) drawSample() error {
+	draw := s.drawSearch
+	if *fillsTokens {
+		draw = s.drawFullSearch
+	}
+	search, sources := draw()
+	if s.Order = search.Order; *countsRows {
+		return s.drawCheckpoint(search, sources)
+	}
+	if err := s.drawToken(search); err != nil {
+		return err
+	}
+	return s.recordRows(search, sources)
+}
+
 func TestGenerateChangeSamples(t *testing.T) {
 	if *sampledBinary == "" || *changeSeedCount == 0 {
 		t.Skip("-samples.binary and -samples.seeds are not set")
@@ -189,17 +227,8 @@ func TestGenerateChangeSamples(t *testing.T) {
 				t.Parallel()
 				drawn := &changeSampler{t: t, model: model, random: rand.New(rand.NewPCG(uint64(seed), 0)), isDelivered: map[string]bool{}}
 				drawn.WalkName, drawn.UsesGateway, drawn.walk.url = fmt.Sprintf("w%05d", seed), seed%2 == 1, urls[seed%2]
-				draw := drawn.drawSearch
-				if *fillsTokens {
-					draw = drawn.drawFullSearch
-				}
-				search, sources := draw()
-				drawn.Order = search.Order
-				if err := drawn.drawToken(search); err != nil {
-					t.Skipf("the release refuses the search: %v", err)
-				}
-				if err := drawn.recordRows(search, sources); err != nil {
-					t.Skipf("the release fails its own token: %v", err)
+				if err := drawn.drawSample(); err != nil {
+					t.Skipf("the release gives no sample: %v", err)
 				}
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -40,7 +41,8 @@ type changeSample struct {
 	// HasExactOrder is true if no row has changed since the first page, and the sources keep their contracts.
 	HasExactOrder bool   `yaml:"has_exact_order,omitempty"`
 	Token         string `yaml:"token"`
-	// Rows holds the result of formatModelRow for the unchanged rows that had yet to be delivered.
+	// Rows holds the result of formatModelRow for the unchanged rows that had yet to be delivered, or for the
+	// checkpoint of a count that of formatCounts.
 	Rows string `yaml:"rows"`
 	// The first PreviousRowCount of them form a previous page, which starts later if it repeats other rows. OmittedRows
 	// holds the rows without a time that the release has left out of a walk with a start time.
@@ -161,10 +163,32 @@ func (f *changeSampleFile) startNodes(t *testing.T, model *sourceModel, usesGate
 	return urlByName
 }
 
+// readCount returns the last line of a count that is not an error.
+func readCount(t *testing.T, url string, request api.SearchRequest) (last api.CountLine) {
+	for line := range bytes.Lines(postJSON(t, url+"/v1/count", request).body) {
+		var decoded api.CountLine
+		if require.NoError(t, json.Unmarshal(line, &decoded), "%s", line); decoded.Error == nil {
+			last = decoded
+		}
+	}
+	return last
+}
+
+func formatCounts(line api.CountLine) string {
+	if !line.End {
+		return "unfinished"
+	}
+	return fmt.Sprint(line.Count, line.CountWithoutTime, line.CountsBySource, line.CountsByMonth)
+}
+
 func (s *changeSample) check(t *testing.T, model *sourceModel, urlByName map[string]string) {
 	model.epochByWalkName.Store(s.WalkName, s.Epoch)
 	for index, name := range []string{"kept", "null_keys", "read_mode"} {
 		t.Run(name, func(t *testing.T) {
+			if s.Kind == "count" {
+				assert.Equal(t, s.Rows, formatCounts(readCount(t, urlByName[name], api.SearchRequest{PageToken: s.Token})))
+				return
+			}
 			walk := &changedWalk{url: urlByName[name], hasChanges: s.Epoch > 0}
 			if !s.HasExactOrder {
 				walk.getSequentialURL = func() string { return urlByName["read_mode"] }

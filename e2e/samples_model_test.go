@@ -237,8 +237,8 @@ func (s *modelSource) serveSearch(writer http.ResponseWriter, request *modelRequ
 type sourceModel struct {
 	url     string
 	sources []*modelSource
-	// epochByWalkName holds an int.
-	epochByWalkName sync.Map
+	// epochByWalkName holds an int. A walk in interruptedWalkNames gets only the first replies.
+	epochByWalkName, interruptedWalkNames sync.Map
 }
 
 func startSourceModel(t *testing.T, isLarge bool) *sourceModel {
@@ -254,6 +254,10 @@ func startSourceModel(t *testing.T, isLarge bool) *sourceModel {
 			var request modelRequest
 			if json.NewDecoder(httpRequest.Body).Decode(&request) != nil {
 				writer.WriteHeader(http.StatusBadRequest)
+				return
+			}
+			if _, isInterrupted := model.interruptedWalkNames.Load(request.Filter.findWalkName()); isInterrupted && (request.Cursor != nil || request.Filter.And != nil) {
+				writer.WriteHeader(http.StatusForbidden)
 				return
 			}
 			epoch, _ := model.epochByWalkName.LoadOrStore(request.Filter.findWalkName(), 0)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -27,7 +28,7 @@ func loadSamples(t testing.TB, pattern string, stride int) (samples []envelope) 
 		keys, err := ParseKeyRing(sampleKeyPattern.FindSubmatch(text)[1])
 		require.NoError(t, err)
 		for matches := sampleTokenPattern.FindAllSubmatch(text, -1); len(matches) > 0; matches = matches[min(stride, len(matches)):] {
-			sealed, err := keys.decrypt(string(matches[0][1]))
+			sealed, err := keys.decrypt(strings.Split(string(matches[0][1]), checkpointSeparator)[0])
 			require.NoError(t, err)
 			samples = append(samples, sealed)
 		}

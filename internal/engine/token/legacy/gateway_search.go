@@ -46,20 +46,64 @@ func trustsTieOrder(stored *gatewayPosition, capabilities *source.Capabilities) 
 	return hasOrder && stored.tieCount > 1 && (stored.tieDigest == 0 || stored.tieCount >= minOrderedTies && !capabilities.HasMovableTies())
 }
 
-// listMarkerCounters returns one counter for each interval that some method or release has derived from the page size.
+// computeWindow returns the rows of a turn as formats 2 to 5 derived them for a stream of class from pageSize.
+func computeWindow(class iterator.Class, pageSize int, capabilities *source.Capabilities) int {
+	const maxSeekOverhead = 8
+	switch {
+	case class == iterator.ClassSeekable:
+		pageSize -= min(1+pageSize/16, maxSeekOverhead)
+	case capabilities.FixedPageSize:
+		return pageSize
+	case capabilities.CursorType != source.CursorKeyset:
+		pageSize--
+	}
+	return min(pageSize, maxWindow)
+}
+
+func computeFormat1Window(capabilities *source.Capabilities) int {
+	window := capabilities.MaxPageSize
+	if capabilities.CursorType == source.CursorOffset {
+		window--
+	}
+	if capabilities.FixedPageSize {
+		return window
+	}
+	return min(window, maxWindow)
+}
+
+// listMarkerWindows returns the windows from which the gateway may have derived its markers. A stream format leaves one.
+func (u *Upstream) listMarkerWindows(markerPageSize int) (windows []int) {
+	const format1MarkersFlag = 4
+	plain := u.Connector.Capabilities()
+	guarded := u.Define(iterator.Method{Order: source.OrderSource}, plain.RequestsRunAhead).Capabilities
+	hasFormat1Markers := u.StreamFormat&format1MarkersFlag != 0 && u.getPinnedClass() != iterator.ClassKeyset
+	if u.StreamFormat == 0 || hasFormat1Markers {
+		windows = append(windows, computeFormat1Window(&guarded))
+	}
+	for _, method := range plan.ListStoredMethods(u.Connector, u.Planned.Order) {
+		// A start time or a previous page reads by ranges, whatever class the format has.
+		isPossible := u.StreamFormat == 0 || !hasFormat1Markers && (method.Class == u.getPinnedClass() || u.Planned.HasKey)
+		used := &guarded
+		if method.Class == iterator.ClassSeekable {
+			used = &plain
+		}
+		if isPossible {
+			windows = append(windows, computeWindow(method.Class, cmp.Or(markerPageSize, plain.MaxPageSize), used))
+		}
+		if isPossible && markerPageSize == 0 {
+			windows = append(windows, computeWindow(method.Class, used.MaxPageSize, used))
+		}
+	}
+	return windows
+}
+
 func (u *Upstream) listMarkerCounters(stored *gatewayPosition) (counters []markerCounter) {
-	const markersPerPage, minInterval, maxSeekOverhead = 2, 16, 8
-	capabilities := u.Connector.Capabilities()
-	needsOnlyAnchor := trustsTieOrder(stored, &capabilities)
-	guarded := u.Define(iterator.Method{Order: source.OrderSource}, capabilities.RequestsRunAhead).Capabilities
-	for _, size := range []int{cmp.Or(stored.markerPageSize, capabilities.MaxPageSize), capabilities.MaxPageSize, guarded.MaxPageSize} {
-		for _, window := range []int{size, min(size, maxWindow), min(size-1, maxWindow), min(size-min(1+size/16, maxSeekOverhead), maxWindow)} {
-			counter := markerCounter{interval: uint64(max(window/markersPerPage, minInterval)), needsOnlyAnchor: needsOnlyAnchor}
-			if !slices.Contains(counters, counter) {
-				hashed := counter
-				hashed.hashesIDs = true
-				counters = append(counters, counter, hashed)
-			}
+	const markersPerPage, minInterval = 2, 16
+	needsOnlyAnchor := trustsTieOrder(stored, new(u.Connector.Capabilities()))
+	for _, window := range u.listMarkerWindows(stored.markerPageSize) {
+		for _, hashesIDs := range []bool{false, true} {
+			interval := uint64(max(window/markersPerPage, minInterval))
+			counters = append(counters, markerCounter{interval: interval, hashesIDs: hashesIDs, needsOnlyAnchor: needsOnlyAnchor})
 		}
 	}
 	return counters

@@ -3,6 +3,7 @@ package legacy
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -94,4 +95,22 @@ func FuzzDecode(f *testing.F) {
 			require.Len(t, walk.State.Sources, len(walk.Plan.Sources))
 		}
 	})
+}
+
+func TestAnchorOfTwelveBitsFindsItsRow(t *testing.T) {
+	contract := iterator.Contract{Method: iterator.Method{CursorType: source.CursorOffset, Order: source.OrderSource}, Window: 9}
+	contract.Capabilities.MaxPageSize = 10
+	stored := position{rowCount: 3, tieCount: 3, brokenTrends: allTrends, anchor: signature{bits: 0xab2, nibbles: 0x7}}
+	converted := stored.convert(&contract.Method).Shorten(iterator.DetailMinimal)
+	resumed, err := iterator.New(&contract, iterator.Start{Continuation: converted, RowCount: 3})
+	require.NoError(t, err)
+	read, reply := resumed.PlanReads(iterator.Demand{MinRowCount: 2})[0], &iterator.Reply{}
+	for index, _ := strconv.Atoi(read.Cursor.Value); index < 5; index++ {
+		reply.Rows = append(reply.Rows, iterator.ScannedRow{ID: strconv.Itoa(index), Hash: 0xfab0 + uint64(index)})
+	}
+	reply.RetainedEnd = len(reply.Rows)
+	batch, err := resumed.AcceptReply(reply)
+	require.NoError(t, err)
+	require.NotEmpty(t, batch.Rows)
+	assert.Equal(t, "3", batch.Rows[0].ID)
 }

@@ -113,7 +113,7 @@ func (w *changedWalk) readRows(t *testing.T, token string, pageSize int) (rows [
 // checkRows asserts that rows has every row of s, and marks each other unchanged one.
 func (s *changeSample) checkRows(t *testing.T, model *sourceModel, rows []api.Row, hasExactOrder bool) {
 	expected, isPending := strings.Fields(s.Rows), map[string]bool{}
-	for _, name := range strings.Fields(s.Rows + " " + s.OmittedRows) {
+	for name := range strings.FieldsSeq(s.Rows + " " + s.OmittedRows) {
 		isPending[name] = true
 	}
 	var actual, repeated []string

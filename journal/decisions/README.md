@@ -43,6 +43,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [matter-terms](matter-terms.md) | People, samples, expressions and productions |
 | [navigation](navigation.md) | Counts, start times and the previous page |
 | [ocr](ocr.md) | OCR at a gateway |
+| [old-tokens](old-tokens.md) | Old tokens are converted once |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
 | [positions](positions.md) | A position is a key |

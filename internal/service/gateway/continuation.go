@@ -19,7 +19,8 @@ func (s *siteStream) openContinuation(
 	ctx context.Context, connector source.Connector, defineStream func(iterator.Method, bool) *stream.Definition,
 ) (method iterator.Method, err error) {
 	s.start = s.asked.Start
-	planned, exists, isWrapped := s.asked.Method, true, false
+	planned, exists := s.asked.Method, true
+	var isWrapped bool
 	s.wrapping, s.start.Continuation, isWrapped = s.start.Continuation.Unwrap()
 	switch pinned := s.asked.StreamFormat; {
 	case !isWrapped && s.start.Continuation.GetKind() == iterator.KindGatewayCursor:

@@ -35,7 +35,7 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 		mayHaveSharedTail := capabilities != nil && capabilities.MaySortNullsLast && !capabilities.NullKeys.IsDeclared()
 		stored.marksInferredRows = stored.marksInferredRows || w.State.IsBackward && mayHaveSharedTail
 		if state.Spacing = stored.spacing; isGateway {
-			state.Continuation = stored.convertForGateway(&planned.Method, w.gatewaySettings[index].markerPageSize)
+			state.Continuation = stored.convertForGateway(&planned.Method, w.gatewaySettings[index].markerPageSize, state.StreamFormat)
 		} else {
 			state.Continuation = stored.convert(&planned.Method)
 		}

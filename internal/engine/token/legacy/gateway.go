@@ -42,7 +42,7 @@ func ConvertGatewayPosition(stored iterator.Continuation, upstream *Upstream) (G
 		return upstream.recountRows(start, &decoded)
 	}
 	if upstream.isGateway() {
-		decoded.cursor = nil
+		decoded.cursor, decoded.hasStreamFormat = nil, false
 		return GatewayStart{Method: upstream.selectMethod(upstream.Planned), Continuation: decoded.encode()}, nil
 	}
 	start, isFound, err := upstream.search(&decoded)
@@ -139,7 +139,7 @@ func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position,
 		decoded.hint.cursor.Value = expander.ExpandCursor(start.Method.Order, decoded.hint.cursor.Value)
 	}
 	if u.isGateway() {
-		start.Continuation, start.Method = decoded.convertForGateway(&start.Method, 0), u.selectMethod(start.Method)
+		start.Continuation, start.Method = decoded.convertForGateway(&start.Method, 0, 0), u.selectMethod(start.Method)
 	} else {
 		start.Continuation = decoded.convert(&start.Method)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A gateway used to send a stream of its own: the matches, and as progress markers some of the other rows. A token holds a
@@ -20,6 +21,9 @@ type gatewayPosition struct {
 	anchor   signature
 	// hasOrderedTies is true if the ties have kept an order of their ids.
 	hasOrderedTies bool
+	// hasStreamFormat is true if the token's stream format is that of the earlier gateway. A token that had none gets one
+	// as soon as a page reads the source, even if the page consumes no row.
+	hasStreamFormat bool
 
 	// The other fields are the Hint. Each may be zero.
 	markerPageSize int
@@ -31,14 +35,15 @@ type gatewayPosition struct {
 const (
 	hasKeyFlag = 0x08
 	// shortAnchorFlag says that only three nibbles of the anchor are valid.
-	shortAnchorFlag = 0x10
-	orderedTiesFlag = 0x20
-	maxAnchorBytes  = 4
-	digestBytes     = digestWidth / 8
+	shortAnchorFlag  = 0x10
+	orderedTiesFlag  = 0x20
+	streamFormatFlag = 0x40
+	maxAnchorBytes   = 4
+	digestBytes      = digestWidth / 8
 )
 
 // convertForGateway is convert for a position in the stream of a gateway.
-func (p *position) convertForGateway(method *iterator.Method, markerPageSize int) iterator.Continuation {
+func (p *position) convertForGateway(method *iterator.Method, markerPageSize int, format source.StreamFormat) iterator.Continuation {
 	p.normalizeKey(method)
 	// Marks count rows of that stream too, so all ties come again. Without a restart, an earlier anchor is only a precaution.
 	isMarked := p.repeats.rowCount > 0 || p.repeats.anchorDigest != 0 && (p.repeats.restartCount > 0 || !method.HasKey)
@@ -47,7 +52,7 @@ func (p *position) convertForGateway(method *iterator.Method, markerPageSize int
 	}
 	converted := gatewayPosition{
 		hasKey: method.HasKey, key: p.key, tieCount: p.tieCount, anchor: p.anchor, markerPageSize: markerPageSize,
-		hasOrderedTies: method.HasKey && p.brokenTrends&idTrends != idTrends,
+		hasOrderedTies: method.HasKey && p.brokenTrends&idTrends != idTrends, hasStreamFormat: format != 0,
 	}
 	converted.cursor, _ = base64.RawURLEncoding.DecodeString(p.getDirectCursor())
 	switch {
@@ -67,6 +72,9 @@ func (g *gatewayPosition) encode() iterator.Continuation {
 	}
 	if g.hasOrderedTies {
 		header |= orderedTiesFlag
+	}
+	if g.hasStreamFormat {
+		header |= streamFormatFlag
 	}
 	if anchorWidth == 12 {
 		header, anchorBytes = header|shortAnchorFlag, 2
@@ -100,7 +108,7 @@ func decodeGatewayPosition(stored iterator.Continuation) (decoded gatewayPositio
 		return decoded, false
 	}
 	decoded = gatewayPosition{hasKey: header&hasKeyFlag != 0, key: stored.Key, tieCount: int64(tieCount)}
-	decoded.hasOrderedTies = header&orderedTiesFlag != 0
+	decoded.hasOrderedTies, decoded.hasStreamFormat = header&orderedTiesFlag != 0, header&streamFormatFlag != 0
 	decoded.anchor = signature{bits: decodeLittleEndian(rest[width:]), nibbles: 1<<(2*len(rest[width:])) - 1}
 	if header&shortAnchorFlag != 0 {
 		decoded.anchor.nibbles &= 0x7

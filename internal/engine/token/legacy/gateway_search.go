@@ -72,17 +72,18 @@ func computeFormat1Window(capabilities *source.Capabilities) int {
 }
 
 // listMarkerWindows returns the windows from which the gateway may have derived its markers. A stream format leaves one.
-func (u *Upstream) listMarkerWindows(markerPageSize int) (windows []int) {
+func (u *Upstream) listMarkerWindows(stored *gatewayPosition) (windows []int) {
 	const format1MarkersFlag = 4
+	markerPageSize, isUnknown := stored.markerPageSize, u.StreamFormat == 0 || !stored.hasStreamFormat
 	plain := u.Connector.Capabilities()
 	guarded := u.Define(iterator.Method{Order: source.OrderSource}, plain.RequestsRunAhead).Capabilities
 	hasFormat1Markers := u.StreamFormat&format1MarkersFlag != 0 && u.getPinnedClass() != iterator.ClassKeyset
-	if u.StreamFormat == 0 || hasFormat1Markers {
+	if isUnknown || hasFormat1Markers {
 		windows = append(windows, computeFormat1Window(&guarded))
 	}
 	for _, method := range plan.ListStoredMethods(u.Connector, u.Planned.Order) {
 		// A start time or a previous page reads by ranges, whatever class the format has.
-		isPossible := u.StreamFormat == 0 || !hasFormat1Markers && (method.Class == u.getPinnedClass() || u.Planned.HasKey)
+		isPossible := isUnknown || !hasFormat1Markers && (method.Class == u.getPinnedClass() || u.Planned.HasKey)
 		used := &guarded
 		if method.Class == iterator.ClassSeekable {
 			used = &plain
@@ -100,7 +101,7 @@ func (u *Upstream) listMarkerWindows(markerPageSize int) (windows []int) {
 func (u *Upstream) listMarkerCounters(stored *gatewayPosition) (counters []markerCounter) {
 	const markersPerPage, minInterval = 2, 16
 	needsOnlyAnchor := trustsTieOrder(stored, new(u.Connector.Capabilities()))
-	for _, window := range u.listMarkerWindows(stored.markerPageSize) {
+	for _, window := range u.listMarkerWindows(stored) {
 		for _, hashesIDs := range []bool{false, true} {
 			interval := uint64(max(window/markersPerPage, minInterval))
 			counters = append(counters, markerCounter{interval: interval, hashesIDs: hashesIDs, needsOnlyAnchor: needsOnlyAnchor})

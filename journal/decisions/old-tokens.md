@@ -1,0 +1,52 @@
+# Old tokens are converted once
+
+## The problem
+
+Users hold tokens of formats 1 to 5, and gateway cursors in seven layouts. The old reader kept them working by emulation: flags in the plan and in the
+position selected earlier behaviour on every page. The iterators have none of the inference on which those positions rest, and a gateway no longer sends
+the stream of matches and progress markers that they count.
+
+## The decision
+
+`token/legacy` decodes a token once, keeps what proves its position, and drops the rest. A replay starts again, counted marks become marks of all
+rows, and a row list is dropped. The plan still holds what decides the rows and their order: the grammar, the turn rule of format 1, and the rules by
+which connectors derive keys. Those rules do not fold into one version number, because walks that passed through several releases combine them freely.
+
+## Positions behind a gateway
+
+The first guess was that the gateway's cursor is the position. Most positions have none: a seekable source stores a key and its ties, and a deferred
+source a count and an anchor. Both count matches and markers, and the anchor can be the hashed id of a marker.
+
+| Option | Result |
+| --- | --- |
+| Pass the key and the ties on as they are. | Not built. The count and the digest differ from the source's whenever the gateway filters, so unchanged rows would come again. |
+| The gateway reads the consumed rows again, and counts those that were matches or markers. | Chosen. It costs one pass inside the site, once. It also replaces the node's probes for the order in which an earlier gateway had read its source. |
+
+What failed on the way, each found by a stored or a drawn sample:
+
+- **Trying every plausible marker interval.** With a wrong interval, a moved anchor can land on the stored count. 3 of 22 full tokens lost one row that way.
+  A stream format now selects the one interval, but only if the earlier gateway wrote it: a page that reads a source without consuming a row gives the token a new one.
+- **Comparing the count where a walk has turned around.** It is only a lower bound there. Ordered ties are found by their anchor.
+- **Opening turns for deferred sources.** A count and an anchor take 2 bytes beside the count, and the gateway's new continuation can take 16. 3 of 59 full
+  tokens then exceeded 4 KB. Such a source now waits for its slot, which the changed turns of a gateway allow.
+- **Trusting the count in a cursor of format 1.** That release did not count the rows of a source with its own keyset cursors. They are counted again.
+
+## Rows without a time
+
+The old reader probed whether such rows end a stream, and if so delivered them after all other sources. The new one delivers those of an undeclared source
+where they stand, which changed the order of the stored `newest` samples with such a source. A converted plan has `DefersUntimedRows`, unless its position shows that
+such rows stand among the others. If they do so only later, the rest of that source comes last and is marked `late`. No row is lost either way.
+
+Previous could be kept for a converted walk over an undeclared source, by reading it from the start. It is refused instead, since rows that end both orders
+would appear before the first page. A stored previous-page token still opens.
+
+## Evidence
+
+Besides the stored samples, the five released binaries drew 4,038 walks over changing sources, half of them through a gateway, and each was continued with three
+configurations. One token of format 1 repeated 4 rows unmarked: its source has no key in that format, and its anchor had been edited and had moved to the first row.
+A further 203 tokens that were as full as their release accepts, and 198 checkpoints of counts, continued correctly.
+
+## Limits
+
+- A keyset position of format 1 with only 12 bits of its anchor and no cursor restarts its source, with marks.
+- The conversion has about 2,000 lines, not the 1,200 that were planned. A third of them serve gateways.

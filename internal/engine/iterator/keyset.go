@@ -200,6 +200,10 @@ func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
 		previous = rows[index].Key
 	}
 	batch.LowerBound = previous
+	// The merge then scans all sources up to one time, and not each for its own next matches.
+	if last := len(rows) - 1; last > 0 && k.contract.IsFiltered && rows[0].Key.HasValue() && rows[last].Key.HasValue() {
+		batch.Spacing = max(float64(rows[last].Key.Major-rows[0].Key.Major)/float64(last), 1)
+	}
 	if len(rows) > 0 {
 		if k.position.rowCount == 0 || k.hasLastRow && k.lastRow.Key != rows[0].Key {
 			batch.EarlierTieCount = 0

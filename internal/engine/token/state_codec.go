@@ -173,7 +173,8 @@ func (c *stateCodec) codeSource(planned *plan.Source, state *merge.SourceState) 
 		c.codeStreamFormat(&state.StreamFormat)
 	}
 	c.codeContinuation(&planned.Method, state.RowCount, &state.Continuation)
-	if !c.level.omitsEstimates && planned.Method.Class == iterator.ClassSeekable {
+	isKeysetScan := planned.Method.Class == iterator.ClassKeyset && planned.IsFiltered && c.plan.Order != api.OrderInterleave
+	if !c.level.omitsEstimates && (planned.Method.Class == iterator.ClassSeekable || isKeysetScan) {
 		c.codeSpacing(&state.Spacing)
 	}
 	switch {

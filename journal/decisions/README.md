@@ -32,6 +32,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [horizon](horizon.md) | The horizon: whom the next page of a time order asks |
 | [imap-download-budget](imap-download-budget.md) | A daily download budget for Gmail |
 | [imap-folders](imap-folders.md) | IMAP: whole accounts, large folders, and servers that answer differently |
+| [imap-one-round-trip](imap-one-round-trip.md) | IMAP: a page in one round trip, many mailboxes, and the CPU of a scan |
 | [imap-refused-folders](imap-refused-folders.md) | A refused folder or mailbox is a row |
 | [imap-round-trips](imap-round-trips.md) | IMAP: one round trip for a bookmark, two for the next page |
 | [intermittent-tests](intermittent-tests.md) | Tests that fail now and then, and the time of the checks |

@@ -164,3 +164,19 @@ func TestKeysetIteratorCountsItsRowsWithoutTheCursor(t *testing.T) {
 	position, _ := decodeKeysetPosition(start.Continuation.Position)
 	require.True(t, position.marksRows)
 }
+
+// The merge reads a scanned source up to a common horizon only if it knows this spacing.
+func TestBatchOfAKeysetScanHasTheSpacingOfItsKeys(t *testing.T) {
+	contract := newKeysetContract(7)
+	contract.IsFiltered = true
+	opened, err := NewKeysetIterator(contract, Start{})
+	require.NoError(t, err)
+	require.Len(t, opened.PlanReads(Demand{MinRowCount: 3}), 1)
+	reply := &Reply{RetainedEnd: 3}
+	for _, id := range []int{3, 6, 63} {
+		reply.Rows = append(reply.Rows, ScannedRow{ID: strconv.Itoa(id), Key: getKey(id), Cursor: strconv.Itoa(id)})
+	}
+	batch, err := opened.AcceptReply(reply)
+	require.NoError(t, err)
+	require.Equal(t, float64(getKey(63).Major-getKey(3).Major)/2, batch.Spacing)
+}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
-	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // The reference merges restate docs/development/architecture.md over whole streams in memory: no pages, cursors or replies.
@@ -25,18 +24,7 @@ func mergeReference(sources []*testSource, walkPlan *plan.Plan) []string {
 	}
 	var entries []entry
 	for _, each := range sources {
-		// An undeclared source delivers a row without a time directly after the row that precedes it in the stream.
-		stream := each.listRows(true)
-		firstTimed := slices.IndexFunc(stream, func(row testRow) bool { return !row.time.IsZero() })
-		followsTimedRows := each.capabilities.NullKeys == source.NullKeysUndeclared && walkPlan.Order == api.OrderNewest
 		for _, row := range each.rows {
-			switch {
-			case !row.time.IsZero() || !followsTimedRows:
-			case firstTimed < 0:
-				row.time = baseTime.AddDate(1000, 0, 0)
-			default:
-				row.time = stream[firstTimed].time
-			}
 			if row.isMatch {
 				entries = append(entries, entry{each, row})
 			}

@@ -110,6 +110,15 @@ func (c *Contract) isTimeOrder() bool { return c.Order != source.OrderSource }
 // New returns the iterator that continues the stream of contract from start. Its error is a *source.Error.
 // The iterator keeps contract, and does not change it.
 func New(contract *Contract, start Start) (Iterator, error) {
+	created, err := newIteratorOfKind(contract, start)
+	if err != nil {
+		return nil, err
+	}
+	return checkUntimedStart(contract, &start, created), nil
+}
+
+// newIteratorOfKind is New for the class of contract and the kind of the continuation.
+func newIteratorOfKind(contract *Contract, start Start) (Iterator, error) {
 	stored := &start.Continuation
 	isKeyed := stored.GetKind() == KindKeyed || stored.Position == ""
 	switch {

@@ -74,11 +74,11 @@ func (r *cursorReader) collectPageEnd(read *pendingRead, then func() (*Batch, er
 	if !r.contract.IsAddressable() && hasPageEnds(r.contract, r.proof) {
 		known.cursor = reply.NextCursor
 	}
-	if read.neighbor == nil || read.neighbor.reply != nil {
+	if read.neighbor == nil || read.neighbor.reply != nil || !reply.NextCursor.Valid {
 		return then()
 	}
-	return r.await(read.neighbor, func(following *Reply) (*Batch, error) {
-		if len(reply.Rows) > 0 && len(following.Rows) > 0 && reply.NextCursor.Valid {
+	return r.collect(read.neighbor, func() (*Batch, error) { // Its failure concerns only a later resume.
+		if following := read.neighbor.reply; len(reply.Rows) > 0 && len(following.Rows) > 0 {
 			known.lastRow = newRowHash(hashReply(reply), pageEndHashWidth)
 			known.firstRow = newRowHash(following.Rows[0].Hash, pageEndHashWidth)
 		}

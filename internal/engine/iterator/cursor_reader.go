@@ -44,6 +44,8 @@ type cursorReader struct {
 	startsSearch bool
 	// hasNewRows is true once a batch has had rows, so that the hint no longer comes from a token.
 	hasNewRows bool
+	// hasRebuiltGuard is true once a search has replaced the cursors of a run-ahead guard.
+	hasRebuiltGuard bool
 }
 
 // attempts is the state of the reader since its last new row.

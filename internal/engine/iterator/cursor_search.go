@@ -175,11 +175,13 @@ func (r *cursorReader) recoverFrom(failure *source.Error) (*Batch, error) {
 	case failure.Code == api.SourceCursorExpired:
 		return r.replaceExpiredCursor(failure)
 	// The remaining cases replace a cursor that the source gave while it looped, since it may have been repaired.
-	case failure.Code != api.SourceCursorLoop || r.hasNewRows || attempts.retryCount+attempts.searchCount > 0:
-	case r.contract.Capabilities.HasGuardedCursors && r.rowCount <= maxHeldBatches*r.getMaxLimit()/4:
+	case failure.Code != api.SourceCursorLoop:
+	case r.contract.Capabilities.HasGuardedCursors && !r.hasRebuiltGuard &&
+		r.rowCount <= maxHeldBatches*r.getMaxLimit()/4:
 		// A token from the middle of this search could hold the state of the guard again.
-		attempts.heldBatchCount = maxHeldBatches
+		attempts.heldBatchCount, r.hasRebuiltGuard = maxHeldBatches, true
 		return r.startSearch()
+	case r.hasNewRows || attempts.retryCount+attempts.searchCount > 0:
 	case r.hint.next.Valid:
 		return r.retry()
 	}

@@ -159,6 +159,8 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 	markedCount, _ := k.position.countMarkedRows(rows)
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
+		// The report of a gap stays where it stands.
+		match.IsKeyUnreadable = match.IsKeyUnreadable || match.LacksKey && match.MayRepeat
 		match.Key, match.MayRepeat = rows[match.Index].Key, match.MayRepeat || match.Index < markedCount
 	}
 	for index := range batch.UnreadRows {

@@ -38,9 +38,6 @@ type Source struct {
 	IsSparse, IsPrefiltered bool
 	// IsEmpty is true if the query is false for every row, as when it requires a field that the source lacks.
 	IsEmpty bool
-	// DefersUntimedRows makes the rows without a time that follow one with a time end a time order, although the source
-	// has not declared them as a segment. Only a converted walk has it, which keeps its order that way.
-	DefersUntimedRows bool
 	// WaitsForSlot gives the source no turn without a slot, since its continuations may not fit without one.
 	WaitsForSlot bool
 	// CanExpire is true if a stored cursor may have to be sought again.

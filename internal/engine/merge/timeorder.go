@@ -149,9 +149,10 @@ func (m *timeMerge) seekMatch(index int) {
 	state.HasHead = hasMatch
 }
 
-// getMergeKey returns the key by which match, the next of the source at index, is merged.
+// getMergeKey returns the key by which match, the next of the source at index, is merged. A row without a time ends the
+// order if one with a time precedes it. A row whose time is unreadable stays where it stands.
 func (m *timeMerge) getMergeKey(index int, match *iterator.Match) iterator.Key {
-	if !m.plan.Sources[index].DefersUntimedRows || !match.LacksKey || match.IsKeyUnreadable {
+	if !match.LacksKey || match.IsKeyUnreadable {
 		return match.Key
 	}
 	// After a resume without a key, only the bound shows that a row with a time has preceded it.
@@ -166,8 +167,9 @@ func (m *timeMerge) getMergeKey(index int, match *iterator.Match) iterator.Key {
 func (m *timeMerge) hasArrivedBehind(index int) bool {
 	match := m.inputs[index].getNextMatch()
 	head := Head{Key: match.Key, SourceRank: m.heads[index].SourceRank}
-	return m.start.Sources[index].RowCount == 0 && !match.LacksKey &&
-		head.Key.Compare(m.state.Sources[index].Bound) < 0 && head.compare(m.state.getIdleHead()) < 0
+	bound := m.state.Sources[index].Bound // With LastKey it may be that of a deferred row, which match follows.
+	return m.start.Sources[index].RowCount == 0 && !match.LacksKey && bound != iterator.LastKey &&
+		head.Key.Compare(bound) < 0 && head.compare(m.state.getIdleHead()) < 0
 }
 
 // getIdleHead returns the position of a source that has consumed no row. Later pages need not read that source, so a row that

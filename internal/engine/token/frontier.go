@@ -42,7 +42,7 @@ func getDefaultRole(planned *plan.Source) role {
 	switch {
 	case planned.IsEmpty:
 		return roleEmpty
-	case planned.Method.Class != iterator.ClassSeekable || planned.DefersUntimedRows:
+	case planned.Method.Class != iterator.ClassSeekable:
 		return roleOwn
 	}
 	return roleAhead
@@ -66,7 +66,9 @@ func newFrontier(walkPlan *plan.Plan, state *merge.State) *frontier {
 		case current.Status == merge.Dropped:
 			f.roles[index] = roleDropped
 		case f.roles[index] != roleAhead || !current.HasRemainingRows():
-		case isInProgress, walkPlan.Sources[index].HasLostRanges && current.Continuation.Position != "":
+		// Rows with a time may follow the row without one that has given such a source its bound.
+		case isInProgress, walkPlan.Sources[index].HasLostRanges &&
+			(current.Continuation.Position != "" || current.Bound == iterator.LastKey):
 			f.roles[index] = roleOwn
 		case !starts.IsAhead(index):
 			f.roles[index] = roleOwn

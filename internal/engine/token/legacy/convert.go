@@ -5,7 +5,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -30,7 +29,6 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 		if !state.HasRemainingRows() {
 			continue
 		}
-		planned.DefersUntimedRows = w.Plan.Order != api.OrderInterleave && !stored.hasInferredRows
 		// A walk that has turned around has left out the rows without a time that end both orders.
 		mayHaveSharedTail := capabilities != nil && capabilities.MaySortNullsLast && !capabilities.NullKeys.IsDeclared()
 		stored.marksInferredRows = stored.marksInferredRows || w.State.IsBackward && mayHaveSharedTail

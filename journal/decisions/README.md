@@ -69,6 +69,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [s3-document-dates](s3-document-dates.md) | A file matches a date range by its own dates |
 | [s3-positions](s3-positions.md) | Positions in a bucket |
 | [scheduler](scheduler.md) | One scheduler for each source |
+| [sequential-iterator](sequential-iterator.md) | The cursor reader and the sequential iterator |
 | [sign-in](sign-in.md) | Groups, signing keys and the sign-in of the command line |
 | [simulator](simulator.md) | Simulator |
 | [site-request](site-request.md) | A site is one request |

@@ -23,7 +23,9 @@ type resultCapCheck struct {
 	lastRow  ScannedRow
 	// comparesTies is true if a tie that follows lastRow counts as a later row.
 	comparesTies bool
-	advice       string
+	// hasUnkeyedEnd is true if the last row has no key, so that a later key may have arrived far before the end.
+	hasUnkeyedEnd bool
+	advice        string
 	// isUndecided is set if there is a later row, and the check has not learned whether the cursors lead to it.
 	isUndecided bool
 }
@@ -76,7 +78,7 @@ func (c *resultCapCheck) followCursors(first Read, hash uint64) {
 	c.findRow(first, maxResultCapReplayRows, isLater, func(reached probeResult) error {
 		switch {
 		case reached.isFound:
-		case first.Cursor.Valid && !c.contract.IsAddressable():
+		case first.Cursor.Valid && (!c.contract.IsAddressable() || c.hasUnkeyedEnd):
 			first.Cursor = source.Cursor{}
 			c.followCursors(first, hash)
 		case reached.isEnded:
@@ -166,6 +168,9 @@ func (c *cappedIterator) recordReply(reply *Reply) {
 	}
 	if !reply.NextCursor.Valid && !c.check.contract.liesBeyondEnd(c.read, reply, &c.check.lastRead) {
 		c.check.lastRead = *c.read
+	}
+	if rowCount := len(reply.Rows); rowCount > 0 {
+		c.check.hasUnkeyedEnd = lacksKey(reply.Rows[rowCount-1])
 	}
 	for _, row := range slices.Backward(reply.Rows) {
 		if row.Key.Compare(c.check.lastRow.Key) >= 0 {

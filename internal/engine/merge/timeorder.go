@@ -156,7 +156,9 @@ func (m *timeMerge) getMergeKey(index int, match *iterator.Match) iterator.Key {
 		return match.Key
 	}
 	// After a resume without a key, only the bound shows that a row with a time has preceded it.
-	if match.Key != iterator.FirstKey || m.state.Sources[index].RowCount > 0 && m.heads[index].Key != iterator.FirstKey {
+	kind := m.start.Sources[index].Continuation.GetKind()
+	hasNoKey := m.start.Sources[index].RowCount > 0 && (kind == iterator.KindKeyless || kind == iterator.KindKeyset)
+	if match.Key != iterator.FirstKey || hasNoKey && m.heads[index].Key != iterator.FirstKey {
 		return iterator.LastKey
 	}
 	return match.Key

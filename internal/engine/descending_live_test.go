@@ -103,6 +103,7 @@ func TestRepeatsAfterMoreThanAThousandArrivalsAreMarked(t *testing.T) {
 
 // The second arrival puts the edited rows 10 rows beyond the index that they had.
 func TestArrivalsThatMaskAMoveOfThePredecessorsRepeatNoRowUnmarked(t *testing.T) {
-	checkDescendingWalk(t, "*", changeStep{180, []live.Change{{Kind: live.Arrival, Count: 300}}}, changeStep{pageSize: 10},
+	_, isRestarted := checkDescendingWalk(t, "*", changeStep{180, []live.Change{{Kind: live.Arrival, Count: 300}}}, changeStep{pageSize: 10},
 		changeStep{10, []live.Change{{Kind: live.Edit, Offset: 2820, Count: 50}, {Kind: live.Arrival, Count: 140}}})
+	require.False(t, isRestarted)
 }

@@ -88,6 +88,28 @@ func TestRowsWithoutATimeThatLeadBothOrdersAreDelivered(t *testing.T) {
 	})
 }
 
+// In "oldest", such rows keep the null_keys that a native entry implies.
+func TestImpliedLeadPrecedesAStartTimeAndEveryLaterPage(t *testing.T) {
+	runWithFixedNulls(t, true, func(t *testing.T, node *Engine, request api.SearchRequest) {
+		if request.Order != api.OrderOldest || node.sources[0].capabilities.Schema[0].Pushdown != query.PushdownExact {
+			return
+		}
+		node = implyNullKeys(t, node, 1)
+		expected, started := requireWalk(t, node, request), request
+		require.Len(t, expected, 30)
+		started.StartTime = formatSecond(20)
+		earlier := listRowsBefore(t, node, requirePage(t, node, started))
+		require.Equal(t, expected, append(earlier, requireWalk(t, node, started)...))
+
+		request.PageSize = new(2)
+		for names := []string{}; request.Query+request.PageToken != ""; {
+			page := requirePage(t, node, request)
+			require.Equal(t, names, listRowsBefore(t, node, page))
+			names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
+		}
+	})
+}
+
 func TestRowsWithoutATimeThatEndBothOrdersAreDelivered(t *testing.T) {
 	runWithFixedNulls(t, false, requireFixedNullsAreDelivered)
 }

@@ -135,7 +135,12 @@ func TestSourceThatRejectsHighOffsetsIsReadToItsEnd(t *testing.T) {
 	for name, failure := range failures {
 		runOnFakeClock(t, name, func(t *testing.T) {
 			node := redeclare(t, newOffsetLimitedEngine(t, 0, failure, math.MaxInt64), 0, source.NullKeysNone, false)
+			undeclared := redeclare(t, node, 0, source.NullKeysUndeclared, false)
 			for _, order := range allOrders {
+				partial, _, err := readUntilRefusal(t, undeclared, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)})
+				require.ErrorContains(t, err, `source "a"`)
+				requireUnmarkedRowsOnce(t, partial, len(partial))
+
 				page := requirePage(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(5)})
 				rows := slices.Clone(page.Rows)
 				for page.NextPageToken != "" {

@@ -129,7 +129,7 @@ func (c *siteClient) openReply(ctx context.Context, request *site.Request) (*sit
 	return scheduler.Execute(ctx, c.policy, call, func(ctx context.Context) (*siteReply, error) {
 		selected := c.selectReplica(last.Load()) // A hedge or a retry goes to another replica.
 		last.Store(selected)
-		return selected.openReply(ctx, header, body)
+		return c.openAnyReply(ctx, selected, header, body)
 	})
 }
 

@@ -40,7 +40,9 @@ type siteClient struct {
 	// policy times out, hedges and repeats a request until its reply begins.
 	policy             *scheduler.Policy
 	acceptsCompression bool
-	summaryFetches     singleflight.Group
+	// headerDuration is the usual time to the header of a reply, in nanoseconds. It is zero with one replica.
+	headerDuration atomic.Int64
+	summaryFetches singleflight.Group
 
 	digest [sha256.Size]byte
 	// sitePool guards referenceCount.
@@ -51,7 +53,7 @@ type siteClient struct {
 type replica struct {
 	*endpoint
 	address, siteURL *url.URL
-	// failureTime is in Unix nanoseconds.
+	// failureTime is in Unix nanoseconds. A request that succeeds resets it to zero.
 	failureTime atomic.Int64
 }
 
@@ -126,7 +128,7 @@ func (c *siteClient) selectReplica(avoided *replica) *replica {
 	for offset, start := 0, rand.N(len(c.replicas)); offset < len(c.replicas); offset++ {
 		switch candidate := c.replicas[(start+offset)%len(c.replicas)]; {
 		case candidate == avoided:
-		case !candidate.isSuspect():
+		case candidate.tryAdmit():
 			return candidate
 		case selected == nil || candidate.failureTime.Load() < selected.failureTime.Load():
 			selected = candidate
@@ -144,11 +146,20 @@ func (r *replica) isSuspect() bool {
 	return time.Since(time.Unix(0, r.failureTime.Load())) < suspicionDuration
 }
 
+// tryAdmit reports whether r may get a request. After a failure, it gets one in each suspicionDuration until one succeeds.
+func (r *replica) tryAdmit() bool {
+	failureTime := r.failureTime.Load()
+	return failureTime == 0 || !r.isSuspect() && r.failureTime.CompareAndSwap(failureTime, time.Now().UnixNano())
+}
+
 func (r *replica) recordFailure() { r.failureTime.Store(time.Now().UnixNano()) }
 
 // post is endpoint.post, and remembers a failure that another replica may not have.
 func (r *replica) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
 	response, err := r.endpoint.post(ctx, address, header, body)
+	if err == nil {
+		r.failureTime.Store(0)
+	}
 	failure, isFailure := errors.AsType[*source.Error](err)
 	if isFailure && (failure.IsConnectionFailure || failure.IsRetryable() && address == r.siteURL) && !scheduler.IsAbandoned(ctx) {
 		r.recordFailure()

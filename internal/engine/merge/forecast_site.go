@@ -16,6 +16,8 @@ const (
 	largeSiteShare = 0.4
 	// densePaceFactor multiplies the span of time that is allowed for a page unless it is a scan.
 	densePaceFactor = 2
+	// siteSpareShare is the share of a page by which the turns at sites exceed their forecast.
+	siteSpareShare = 0.2
 )
 
 func (w *Walk) isAtSite(index int) bool {
@@ -46,6 +48,22 @@ func (w *Walk) setFiltered(index int, isFiltered bool) {
 	}
 	w.plan.Sources[index] = new(*w.plan.Sources[index])
 	w.plan.Sources[index].IsFiltered = isFiltered
+}
+
+// countSiteSpares returns the matches that the first forecast of a page adds if its turns read a gateway. They cost a request
+// on a local network, and make a second round trip to a site less likely.
+func (f *turnForecast) countSiteSpares() int {
+	walk := f.walk
+	if walk.options.ReadAhead > 0 || walk.scannedRows > 0 || walk.missCount > 0 || walk.state.RowOffset == 0 ||
+		walk.getWalkRowsPerMatch() >= minScanRowsPerMatch {
+		return 0
+	}
+	for index, forecast := range f.sources {
+		if forecast.rowCount > 0 && walk.isAtSite(index) {
+			return max(turnMatches, int(siteSpareShare*float64(walk.pageSize)))
+		}
+	}
+	return 0
 }
 
 // widenSiteDemand returns demand, for the source at index, with what else the page may need of a gateway.

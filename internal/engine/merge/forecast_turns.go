@@ -50,8 +50,12 @@ func (w *Walk) forecastTurns() {
 	w.updateEndRate()
 	likely := forecast.simulateTurns(0)
 	withSpares := likely
+	spareCount := likely.countSiteSpares()
 	if endCount := likely.countLikelyEnds(); endCount > 0 {
-		withSpares = forecast.simulateTurns(endCount * int(math.Ceil(likely.expected/likely.sourceCount)))
+		spareCount += endCount * int(math.Ceil(likely.expected/likely.sourceCount))
+	}
+	if spareCount > 0 {
+		withSpares = forecast.simulateTurns(spareCount)
 	}
 	for offset := range w.inputs {
 		if index := (w.state.Turn + offset) % len(w.inputs); withSpares.sources[index].rowCount > 0 && !w.isLastBatch(index) {

@@ -65,14 +65,9 @@ func (u *unevenSites) readPage(b *testing.B, request api.SearchRequest, costs *p
 		}
 	}
 	addCounters(-1)
-	page, err := u.node.Search(b.Context(), engine.Caller{}, &request)
-	require.NoError(b, err)
+	page, maxRequestCount := searchSites(b, u.node, u.sites, request)
 	page.Release()
 	addCounters(1)
-	var maxRequestCount int64
-	for _, current := range u.sites {
-		maxRequestCount = max(maxRequestCount, current.requestCount.Swap(0))
-	}
 	if costs.pageCount++; maxRequestCount > 1 {
 		costs.repeatCount++
 	}

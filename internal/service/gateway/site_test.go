@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"bytes"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
@@ -9,16 +11,20 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
@@ -28,8 +34,38 @@ type testSite struct {
 	directEntries, entries []string
 	// requestCount counts the site requests, and summaryCount all others.
 	requestCount, summaryCount atomic.Int64
+	// countByCaller maps a site.Request.CallerHash to an *atomic.Int64. A request that a page does not wait for can arrive after it.
+	countByCaller sync.Map
 	// intercept, if set, serves the site requests of each replica in place of next.
 	intercept atomic.Pointer[func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler)]
+}
+
+func (s *testSite) countRequest(request *http.Request) {
+	s.requestCount.Add(1)
+	body, _ := io.ReadAll(request.Body)
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	if request.Header.Get("Content-Encoding") == "zstd" {
+		body, _ = zstd.DecodeTo(nil, body)
+	}
+	if decoded, err := site.DecodeRequest(body); err == nil {
+		s.getCallerCount(decoded.CallerHash).Add(1)
+	}
+}
+
+func (s *testSite) getCallerCount(callerHash uint64) *atomic.Int64 {
+	count, _ := s.countByCaller.LoadOrStore(callerHash, new(atomic.Int64))
+	return count.(*atomic.Int64)
+}
+
+// searchSites returns a page, and the most requests that it has sent to one of sites.
+func searchSites(t testing.TB, node *engine.Engine, sites []*testSite, request api.SearchRequest) (_ *engine.Page, requestCount int64) {
+	caller := engine.Caller{ID: rand.Text()}
+	page, err := node.Search(t.Context(), caller, &request)
+	require.NoError(t, err)
+	for _, current := range sites {
+		requestCount = max(requestCount, current.getCallerCount(xxh3.HashString(caller.ID)).Load())
+	}
+	return page, requestCount
 }
 
 func startSite(t testing.TB, replicaCount int, directEntries ...string) *testSite {
@@ -45,7 +81,7 @@ func startSite(t testing.TB, replicaCount int, directEntries ...string) *testSit
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			isSiteRequest := request.URL.Path == "/_site"
 			if isSiteRequest {
-				started.requestCount.Add(1)
+				started.countRequest(request)
 			} else {
 				started.summaryCount.Add(1)
 				time.Sleep(100 * time.Millisecond) // It stands for the round trip, during which the sources share a request.
@@ -94,20 +130,18 @@ func TestPageTakesOneRequestToEachSite(t *testing.T) {
 	t.Parallel()
 	sites := []*testSite{startSite(t, 1, serveUnevenSources(t, 1)...), startSite(t, 1, serveUnevenSources(t, 2)...)}
 	node := newEngine(t, slices.Concat(sites[0].entries, sites[1].entries)...)
-	checkRequestCounts := func(description string) {
-		for index, current := range sites {
-			assert.LessOrEqual(t, current.requestCount.Swap(0), int64(1), "site %d, %s", index, description)
-		}
-	}
 	for _, order := range allOrders {
 		for _, text := range []string{"*", "custodian:bob", "otter", "zebra"} {
 			request := api.SearchRequest{Query: text, Order: order}
 			for pageNumber := 1; pageNumber <= 4 && (request.Query != "" || request.PageToken != ""); pageNumber++ {
-				page := fetchPage(t, node, request)
-				checkRequestCounts(fmt.Sprintf("page %d of %s in %s", pageNumber, text, order))
-				assert.Equal(t, listIDs(page), listIDs(fetchPage(t, node, api.SearchRequest{PageToken: page.PageToken})))
-				checkRequestCounts(fmt.Sprintf("bookmark %d of %s in %s", pageNumber, text, order))
+				page, requestCount := searchSites(t, node, sites, request)
+				assert.EqualValues(t, 1, requestCount, "page %d of %s in %s", pageNumber, text, order)
+				reopened, requestCount := searchSites(t, node, sites, api.SearchRequest{PageToken: page.PageToken})
+				assert.EqualValues(t, 1, requestCount, "bookmark %d of %s in %s", pageNumber, text, order)
+				assert.Equal(t, page.AppendJSON(nil), reopened.AppendJSON(nil))
 				request = api.SearchRequest{PageToken: page.NextPageToken}
+				page.Release()
+				reopened.Release()
 			}
 		}
 	}

@@ -21,6 +21,7 @@ The gateway runs the node's own reader, and the protocol carries that reader's i
 - **The site reads on to a goal.** Once the demands are served, the gateway extends the streams in rounds until it holds the matches of a
   page, or has reached a key that the page cannot pass. A round depends only on the batches before it, so the result is deterministic.
 - **Replicas are chosen by the node.** A cut reply continues on another from the last checkpoint. That is safe because a batch depends only on its start.
+  A late reply is repeated on another replica outside the budget of hedges: a frozen replica exhausted that budget, and pages then took 3 s.
 - **Scopes and value lists are one request for each site too.** The sources of a site share the request that is in flight.
 
 ## Second requests
@@ -33,13 +34,15 @@ federations. It counts the pages on which any site gets a second request, and th
 | pushed, interleave | the forecasts for direct sources | 15% and 8.4% | 30 and 14.7 |
 | | unfiltered until a batch says otherwise | 1% and 1.1% | 31 and 12.4 |
 | | with the goal | 1% and 0.8% | 31 and 12.4 |
+| | with a spare fifth of a page | 1% and 0% | 31 and 14.2 |
 | pushed, newest | the forecasts for direct sources | 23% and 13.1% | 40 and 16.0 |
 | | unfiltered until a batch says otherwise | 10% and 2.1% | 48 and 16.8 |
 | | with the goal | 0% and 0.6% | 55 and 18.6 |
+| | with the horizon in the token | 0% and 1.2% | 54 and 12.4 |
 | scans, interleave | the forecasts for direct sources | 54% and 7.4% | 133 and 71 |
-| | with the goal | 39% and 4.8% | 141 and 70 |
+| | with the goal | 39% and 4.2% | 142 and 71 |
 | scans, newest | the forecasts for direct sources | 54% and 21.4% | 172 and 88 |
-| | with the goal | 42% and 6.3% | 198 and 97 |
+| | with the goal | 41% and 5.7% | 197 and 98 |
 
 `TestPageTakesOneRequestToEachSite` requires one request for first pages, next pages and bookmarks at two uneven sites, in every order and for scans.
 

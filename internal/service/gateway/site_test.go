@@ -274,3 +274,19 @@ func TestReplicaThatFailsDuringAReplyChangesNoRow(t *testing.T) {
 		})
 	}
 }
+
+func TestFrozenReplicaIsAvoidedWithoutHedges(t *testing.T) {
+	t.Parallel()
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 500})
+	remote := startSite(t, 2, entry)
+	node := newEngine(t, remote.entries[0]+"hedging: off\n")
+	expected := newWalk(node, "*", api.OrderNewest, 20).readRows(t, math.MaxInt)
+	remote.intercept.Store(new(func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if replicaIndex == 0 {
+			<-request.Context().Done()
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	}))
+	assert.Equal(t, expected, newWalk(node, "*", api.OrderNewest, 20).readRows(t, math.MaxInt))
+}

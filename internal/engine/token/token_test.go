@@ -92,19 +92,21 @@ func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 	state.LimitedScanRows, state.Watermark.Key = merge.MaxScannedRows-1, iterator.NewKey(-1<<57)
 	hasFormats := random.IntN(3) == 0
 	extreme := []struct {
-		tieCount, maxKey int64
-		minor            uint16
-	}{{1<<16 - 1, 1 << 58, 0}, {1<<16 - 1, 1 << 48, 999}}[random.IntN(2)]
+		rowCount, tieCount, maxKey int64
+		minor                      uint16
+	}{
+		{1<<28 - 1, 1<<16 - 1, 1 << 58, 0}, {1<<24 - 1, 1<<24 - 1, 1 << 58, 0}, {1<<28 - 1, 1<<16 - 1, 1 << 48, 999},
+	}[random.IntN(3)]
 	for index := range walkPlan.Sources {
 		planned, current := &walkPlan.Sources[index], &state.Sources[index]
-		current.RowCount, current.IsRestarted = 1<<28-1-int64(index), random.IntN(2) == 0
+		current.RowCount, current.IsRestarted = extreme.rowCount-int64(index), random.IntN(2) == 0
 		if current.Bound = iterator.NewKey(random.Int64N(1 << 57)); hasFormats {
 			current.StreamFormat = source.NewStreamFormat(planned.Name)
 		}
 		key, count := iterator.FirstKey, current.RowCount-int64(random.IntN(10))
 		if planned.Method.HasKey {
 			key = iterator.Key{Major: iterator.NewKey((extreme.maxKey - 1) * int64(index%2*2-1)).Major, Minor: extreme.minor}
-			count, current.Bound.Major = extreme.tieCount, max(current.Bound.Major, key.Major+1)
+			count, current.Bound.Major = min(current.RowCount, extreme.tieCount), max(current.Bound.Major, key.Major+1)
 		}
 		current.Continuation = generateContinuation(random, planned, key, count)
 	}

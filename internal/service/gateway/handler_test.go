@@ -82,8 +82,10 @@ func TestBearerTokens(t *testing.T) {
 	} {
 		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/_site", encodeSiteRequest("mail", 1, nil), authorization).Code, authorization)
 		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/mail/count", `{}`, authorization).Code, authorization)
-		for _, endpoint := range []string{"search", "search/v2", "values", "record", "content", "describe"} {
-			status := sendRequest(opened, http.MethodPost, "/mail/"+endpoint, `{"limit":1}`, authorization).Code
+		for _, endpoint := range []string{
+			"/mail/search", "/mail/search/v2", "/mail/record", "/mail/content", "/mail/describe", "/_values", "/_scopes",
+		} {
+			status := sendRequest(opened, http.MethodPost, endpoint, `{"limit":1}`, authorization).Code
 			assert.Equal(t, expected == http.StatusUnauthorized, status == http.StatusUnauthorized, "%s, %s", endpoint, authorization)
 		}
 		assert.Equal(t, expected, sendRequest(opened, http.MethodGet, "/metrics", "", authorization).Code, authorization)

@@ -279,7 +279,7 @@ func TestFrozenReplicaIsAvoidedWithoutHedges(t *testing.T) {
 	t.Parallel()
 	_, entry := serveSimulator(t, federation.Settings{"row_count": 500})
 	remote := startSite(t, 2, entry)
-	node := newEngine(t, remote.entries[0]+"hedging: off\n")
+	node := newEngine(t, remote.entries...) // Its entries have hedging: off.
 	expected := newWalk(node, "*", api.OrderNewest, 20).readRows(t, math.MaxInt)
 	remote.intercept.Store(new(func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if replicaIndex == 0 {

@@ -65,6 +65,8 @@ type attempts struct {
 	heldBatchCount int
 	// hasStoredSearch is true if a token has held a search, and hasMissed if a hint has not led to the position.
 	hasStoredSearch, hasMissed bool
+	// isCentered is true if a read from an offset starts half a reply before the position.
+	isCentered bool
 	// lastRead has given the last reply with rows.
 	lastRead *pendingRead
 }

@@ -88,6 +88,9 @@ func (r *cursorReader) getAddressMargin() int64 {
 	if r.contract.CursorType != source.CursorOffset {
 		return 0
 	}
+	if r.attempts.isCentered {
+		return r.getMaxLimit()/2 - 1
+	}
 	if r.hasNewRows {
 		return r.recentMargin
 	}

@@ -54,6 +54,12 @@ func (r *cursorReader) endSearch(hint cursorHint) {
 func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 	hint := &r.hint
 	r.attempts.hasMissed = true
+	// One reply around the position finds a small shift. The replies of a search share no row, so a further shift
+	// between two of them can hide an anchor.
+	if r.canCenterRead() {
+		r.attempts.isCentered = true
+		return r.retry()
+	}
 	if read.isPipelined && hint.stage == stageNone { // That reply may be older than the hint.
 		return r.retry()
 	}
@@ -72,6 +78,14 @@ func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 		hint.stage = stageWhole
 	}
 	return r.newEmptyBatch()
+}
+
+// canCenterRead reports whether a reply with the expected index of an anchor in its middle is yet to be read.
+func (r *cursorReader) canCenterRead() bool {
+	hint := &r.hint
+	hasFullReplies := r.contract.CursorType == source.CursorOffset && hint.estimates.shortReplyCountdown == 0
+	return hasFullReplies && !r.proof.canCompareRows() && !r.attempts.isCentered && hint.stage == stageNone &&
+		!hint.isStalled() && hint.index > 0 && 0 <= hint.skip && hint.skip < r.getMaxLimit()/2
 }
 
 // startSearch returns the batch after which the position is sought from the start of its selection, or by a bisection.

@@ -19,8 +19,8 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-// These tests continue walks that a release began over sources which change, expire their cursors, or sort their rows without
-// a time anywhere. TestGenerateChangeSamples writes the samples.
+// These tests continue walks that a release began over sources which change, expire their cursors, or sort their rows
+// without a time anywhere. TestGenerateChangeSamples writes the samples.
 
 var changeSamplesPattern = flag.String("samples.changes", "testdata/changes/*.yaml", "the files with the samples of changing sources")
 

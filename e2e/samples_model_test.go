@@ -42,8 +42,8 @@ type modelSource struct {
 	name string
 	// cursorType is offset, keyset, or an opaque cursor: hidden_offset, key or expiring.
 	cursorType, timePushdown string
-	// untimedRows is none, first or last as for null_keys. With "end" those rows end both orders, and with "unreadable" they
-	// stand among the others.
+	// untimedRows is none, first or last as for null_keys. With "end" those rows end both orders, and with "unreadable"
+	// they stand among the others.
 	untimedRows                               string
 	maxPageSize                               int
 	isOrderedByID, shufflesTies, hasLoopGuard bool

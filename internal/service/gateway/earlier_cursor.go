@@ -9,8 +9,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// convertEarlierCursor replaces s.start, which has iterator.KindGatewayCursor, by the start of the same rows in a stream of
-// connector. It sets IsGuarded and HasEarlierKeys of s.wrapping, and returns the method of that stream.
+// convertEarlierCursor replaces s.start, which has iterator.KindGatewayCursor, by the start of the same rows in a
+// stream of connector. It sets IsGuarded and HasEarlierKeys of s.wrapping, and returns the method of that stream.
 func (s *siteStream) convertEarlierCursor(
 	ctx context.Context, connector source.Connector, defineStream func(iterator.Method, bool) *stream.Definition,
 ) (iterator.Method, error) {
@@ -25,7 +25,8 @@ func (s *siteStream) convertEarlierCursor(
 	return converted.Method, err
 }
 
-// scanBatches implements legacy.Upstream.Scan. No continuation holds its progress, so the limits of a reply do not apply.
+// scanBatches implements legacy.Upstream.Scan. No continuation holds its progress, so the limits of a reply do not
+// apply.
 func (s *siteStream) scanBatches(
 	ctx context.Context, definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool,
 ) error {

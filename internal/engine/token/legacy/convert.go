@@ -40,8 +40,8 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 	}
 }
 
-// gatewayCursorFormat is the source.Capabilities.CursorFormat of every gateway. maxWindow bounded the rows of a turn, and
-// maxMarkerWindow those of a turn of a gateway.
+// gatewayCursorFormat is the source.Capabilities.CursorFormat of every gateway. maxWindow bounded the rows of a turn,
+// and maxMarkerWindow those of a turn of a gateway.
 const gatewayCursorFormat, maxWindow, maxMarkerWindow = "gateway", 1000, 16
 
 // isGateway reports whether the walk has read the source at index through a gateway. capabilities may be nil.
@@ -105,7 +105,8 @@ func (p *position) normalizeKey(method *iterator.Method) {
 	if method.Order != source.OrderSource && p.tieCount == 0 && p.key.Compare(last) > 0 {
 		p.key, p.hint = iterator.LastKey, nil
 	}
-	// The rows of a source without any time counted as the oldest, and yet came last. The source's bound still delays them.
+	// The rows of a source without any time counted as the oldest, and yet came last. The source's bound still delays
+	// them.
 	if p.tail == tailAmbiguous && p.key == iterator.LastKey && p.tieCount == p.rowCount {
 		p.key, p.hint = iterator.FirstKey, nil
 	}

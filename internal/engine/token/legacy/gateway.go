@@ -16,8 +16,8 @@ type Upstream struct {
 	StreamFormat source.StreamFormat
 	// Define returns the stream with method, and with the cursors of package runahead if isGuarded.
 	Define func(method iterator.Method, isGuarded bool) *stream.Definition
-	// Scan passes the batches of definition from start to yield, until that returns false or the stream ends. It expects
-	// to read at least minRowCount rows.
+	// Scan passes the batches of definition from start to yield, until that returns false or the stream ends. It
+	// expects to read at least minRowCount rows.
 	Scan func(definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool) error
 }
 
@@ -59,15 +59,15 @@ func (u *Upstream) isGateway() bool {
 	return u.Connector.Capabilities().CursorFormat == gatewayCursorFormat
 }
 
-// mayInferKeys reports whether the node may have given a row without a key that of an earlier match or marker. Rows with
-// greater keys can lie between the two.
+// mayInferKeys reports whether the node may have given a row without a key that of an earlier match or marker. Rows
+// with greater keys can lie between the two.
 func (u *Upstream) mayInferKeys() bool {
 	capabilities := u.Connector.Capabilities()
 	return !capabilities.NullKeys.IsDeclared() || capabilities.ReadsSequentially
 }
 
-// selectMethod returns the method of the source that gives the rows in the order of expected, if possible with its class
-// and its key.
+// selectMethod returns the method of the source that gives the rows in the order of expected, if possible with its
+// class and its key.
 func (u *Upstream) selectMethod(expected iterator.Method) iterator.Method {
 	methods := plan.ListStoredMethods(u.Connector, u.Planned.Order)
 	for _, isSelected := range []func(iterator.Method) bool{
@@ -130,7 +130,8 @@ func (u *Upstream) convertCursor(stored *gatewayPosition) (_ GatewayStart, isFou
 // convertCursorPosition gives start the continuation of decoded, the position in the cursor of stored.
 func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position, stored *gatewayPosition) {
 	if decoded.rowCount == 0 && decoded.getDirectCursor() != "" {
-		// The count and the anchor of the node apply if the stream has no markers, and otherwise restart it once a token drops the cursor.
+		// The count and the anchor of the node apply if the stream has no markers, and otherwise restart it once a
+		// token drops the cursor.
 		decoded.tieCount, decoded.anchor = stored.tieCount, stored.anchor
 		decoded.discardTrends()
 	}
@@ -145,9 +146,9 @@ func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position,
 	}
 }
 
-// recountRows returns converted, the content of the cursor of stored, with the true count of its rows. A resume needs that
-// once a token has dropped the source's cursor. The first release did not count the rows of a source with its own keyset
-// cursors, and later ones went on from zero.
+// recountRows returns converted, the content of the cursor of stored, with the true count of its rows. A resume needs
+// that once a token has dropped the source's cursor. The first release did not count the rows of a source with its own
+// keyset cursors, and later ones went on from zero.
 func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) (GatewayStart, error) {
 	definition := u.Define(converted.Method, converted.IsGuarded)
 	hasOwnCursors := definition.HasStableCursors() && definition.Class != iterator.ClassKeyset

@@ -8,9 +8,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A gateway used to send a stream of its own: the matches, and as progress markers some of the other rows. A token holds a
-// position in that stream, and may hold the gateway's cursor. Only the gateway can relate either to the rows of its
-// source, so the node passes them on as a continuation of iterator.KindGatewayCursor.
+// A gateway used to send a stream of its own: the matches, and as progress markers some of the other rows. A token
+// holds a position in that stream, and may hold the gateway's cursor. Only the gateway can relate either to the rows of
+// its source, so the node passes them on as a continuation of iterator.KindGatewayCursor.
 
 // gatewayPosition is the content of such a continuation.
 type gatewayPosition struct {
@@ -21,8 +21,8 @@ type gatewayPosition struct {
 	anchor   signature
 	// hasOrderedTies is true if the ties have kept an order of their ids.
 	hasOrderedTies bool
-	// hasStreamFormat is true if the token's stream format is that of the earlier gateway. A token that had none gets one
-	// as soon as a page reads the source, even if the page consumes no row.
+	// hasStreamFormat is true if the token's stream format is that of the earlier gateway. A token that had none gets
+	// one as soon as a page reads the source, even if the page consumes no row.
 	hasStreamFormat bool
 
 	// The other fields are the Hint. Each may be zero.
@@ -45,7 +45,8 @@ const (
 // convertForGateway is convert for a position in the stream of a gateway.
 func (p *position) convertForGateway(method *iterator.Method, markerPageSize int, format source.StreamFormat) iterator.Continuation {
 	p.normalizeKey(method)
-	// Marks count rows of that stream too, so all ties come again. Without a restart, an earlier anchor is only a precaution.
+	// Marks count rows of that stream too, so all ties come again. Without a restart, an earlier anchor is only a
+	// precaution.
 	isMarked := p.repeats.rowCount > 0 || p.repeats.anchorDigest != 0 && (p.repeats.restartCount > 0 || !method.HasKey)
 	if isMarked {
 		p.tieCount, p.hint = 0, nil

@@ -14,8 +14,8 @@ import (
 
 // markerCounter counts the rows of a gateway's stream under one assumption about its progress markers.
 type markerCounter struct {
-	// A row that does not match is a marker if the high half of its hash is a multiple of interval. With hashesIDs the id of
-	// a marker is derived from that hash.
+	// A row that does not match is a marker if the high half of its hash is a multiple of interval. With hashesIDs the
+	// id of a marker is derived from that hash.
 	interval  uint64
 	hashesIDs bool
 	// needsOnlyAnchor is true if the rows before the anchor are consumed, however many they are.
@@ -71,7 +71,8 @@ func computeFormat1Window(capabilities *source.Capabilities) int {
 	return min(window, maxWindow)
 }
 
-// listMarkerWindows returns the windows from which the gateway may have derived its markers. A stream format leaves one.
+// listMarkerWindows returns the windows from which the gateway may have derived its markers. A stream format leaves
+// one.
 func (u *Upstream) listMarkerWindows(stored *gatewayPosition) (windows []int) {
 	const format1MarkersFlag = 4
 	markerPageSize, isUnknown := stored.markerPageSize, u.StreamFormat == 0 || !stored.hasStreamFormat
@@ -160,7 +161,8 @@ func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition
 	return isFound, err
 }
 
-// findAnchor adds the ties of stored in batch to counters. It returns the index after the anchor, or else after those ties.
+// findAnchor adds the ties of stored in batch to counters. It returns the index after the anchor, or else after those
+// ties.
 func findAnchor(batch *iterator.Batch, stored *gatewayPosition, counters []markerCounter, mayInferKeys bool) (end int, isFound bool) {
 	matches := batch.Matches
 	for index, row := range batch.Rows {

@@ -30,8 +30,8 @@ type describedSource struct {
 
 func (s describedSource) Capabilities() source.Capabilities { return s.capabilities }
 
-// newUpstream returns a source whose rows have the ids from 0 to 999, of which every tenth matches. The continuation after
-// a row holds the number of rows so far.
+// newUpstream returns a source whose rows have the ids from 0 to 999, of which every tenth matches. The continuation
+// after a row holds the number of rows so far.
 func newUpstream(cursorType source.CursorType, isOrdered bool) *Upstream {
 	connector := describedSource{capabilities: source.Capabilities{
 		CursorType: cursorType, CursorFormat: "native", MaxPageSize: 100, MaxCursorBytes: 4, MaxIDBytes: 30, Sortable: true,

@@ -1,8 +1,9 @@
-// Package legacy converts the page tokens of formats 1 to 5 when they are opened, and the cursors of their gateways when
-// a gateway first reads from one. Nothing else knows those layouts. The package writes none of them, and performs no I/O.
+// Package legacy converts the page tokens of formats 1 to 5 when they are opened, and the cursors of their gateways
+// when a gateway first reads from one. Nothing else knows those layouts. The package writes none of them, and performs
+// no I/O.
 //
-// A converted position precedes the same rows as the stored one. Where the stored one rests on an inference, it moves to
-// an earlier point and marks the rows that may come again. journal/decisions/old-tokens.md gives the reasons.
+// A converted position precedes the same rows as the stored one. Where the stored one rests on an inference, it moves
+// to an earlier point and marks the rows that may come again. journal/decisions/old-tokens.md gives the reasons.
 package legacy
 
 import (
@@ -33,8 +34,8 @@ type Walk struct {
 	gatewaySettings []gatewaySettings
 }
 
-// Decode decodes the decrypted payload of a token of format version. It drops the row list of a bookmark, which is only a
-// hint. decompress inflates the section of the plan.
+// Decode decodes the decrypted payload of a token of format version. It drops the row list of a bookmark, which is only
+// a hint. decompress inflates the section of the plan.
 func Decode(version byte, payload []byte, decompress func([]byte) (string, error)) (*Walk, error) {
 	if version == 0 || version > maxVersion {
 		return nil, fmt.Errorf("no release has issued format %d", version)

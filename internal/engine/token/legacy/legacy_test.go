@@ -16,7 +16,8 @@ import (
 
 func keepText(data []byte) (string, error) { return string(data), nil }
 
-// The plans of an interleave of "*" over one source. After the schemas come the columns, the method, and the trailing columns.
+// The plans of an interleave of "*" over one source. After the schemas come the columns, the method, and the trailing
+// columns.
 const (
 	format1Plan    = "\x01*\x00\x01\x00\x01\x00" + "\x09\x18\x00\x07\x00"
 	unpinnedPlan   = format1Plan + "\x00\x00\x00" + "\x00\x00"

@@ -12,8 +12,8 @@ import (
 
 // position is what a conversion uses of the point in a stream that a token or a gateway's cursor holds.
 type position struct {
-	// rowCount counts the rows that the walk has consumed, and tieCount those with key. A stream without keys is one run
-	// of ties. tieDigest is the sum of their hashes, or zero.
+	// rowCount counts the rows that the walk has consumed, and tieCount those with key. A stream without keys is one
+	// run of ties. tieDigest is the sum of their hashes, or zero.
 	rowCount, tieCount int64
 	key                iterator.Key
 	tieDigest          uint32
@@ -27,7 +27,8 @@ type position struct {
 	// once such keys may have changed, and hasLeadingTies if such rows before the ties count among them.
 	hasInferredRows, marksInferredRows, hasLeadingTies bool
 	repeats                                            repeats
-	// maxRank, history and the hashes of the neighbors are the detectors of a stream without an order. Each may be zero.
+	// maxRank, history and the hashes of the neighbors are the detectors of a stream without an order. Each may be
+	// zero.
 	maxRank                          uint32
 	history                          []byte
 	predecessor, successor, firstRow uint32

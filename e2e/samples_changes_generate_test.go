@@ -52,7 +52,8 @@ func (s *changeSampler) drawSearch() (search api.SearchRequest, sources []*model
 		search.Query += " tag:true"
 	}
 	for _, index := range s.random.Perm(len(s.model.sources)) {
-		if drawn := s.model.sources[index]; len(sources) < sourceCount && (!needsRanges || drawn.timePushdown != "none") {
+		if drawn := s.model.sources[index]; len(sources) < sourceCount &&
+			(!needsRanges || drawn.timePushdown != "none") {
 			search.Sources, sources = append(search.Sources, drawn.name), append(sources, drawn)
 		}
 	}
@@ -77,7 +78,8 @@ func (s *changeSampler) drawFullSearch() (search api.SearchRequest, sources []*m
 	}
 	resize := func(sourceCount, termCount int) api.SearchRequest {
 		return api.SearchRequest{
-			Query: search.Query + strings.Join(terms[:termCount], ""), Order: search.Order, Sources: search.Sources[:sourceCount], PageSize: new(1),
+			Query: search.Query + strings.Join(terms[:termCount], ""), Order: search.Order,
+			Sources: search.Sources[:sourceCount], PageSize: new(1),
 		}
 	}
 	isRefused := func(request api.SearchRequest) bool {
@@ -85,7 +87,8 @@ func (s *changeSampler) drawFullSearch() (search api.SearchRequest, sources []*m
 	}
 	termCount := s.random.IntN(2) * s.random.IntN(200)
 	sourceCount := sort.Search(len(sources), func(count int) bool { return isRefused(resize(count+1, termCount)) })
-	termCount += sort.Search(len(terms)-termCount, func(count int) bool { return isRefused(resize(sourceCount, termCount+count+1)) })
+	termCount += sort.Search(len(terms)-termCount,
+		func(count int) bool { return isRefused(resize(sourceCount, termCount+count+1)) })
 	return resize(sourceCount, termCount), sources[:sourceCount]
 }
 
@@ -136,7 +139,8 @@ func (s *changeSampler) recordRows(search api.SearchRequest, sources []*modelSou
 		return err
 	}
 	var pending []string
-	s.HasExactOrder = s.Epoch == 0 && !slices.ContainsFunc(sources, func(served *modelSource) bool { return !served.keepsContract() })
+	s.HasExactOrder = s.Epoch == 0 &&
+		!slices.ContainsFunc(sources, func(served *modelSource) bool { return !served.keepsContract() })
 	for index := range rows {
 		row, name := &rows[index], formatModelRow(&rows[index])
 		isRepeat := slices.Contains(pending, name) || s.isDelivered[name] && (s.Kind != "previous" || row.MayRepeat)
@@ -216,17 +220,21 @@ func TestGenerateChangeSamples(t *testing.T) {
 	require.NoFileExists(t, *changeSamplesPattern, "stored samples never change")
 	key, err := exec.CommandContext(t.Context(), *sampledBinary, "keygen").Output()
 	require.NoError(t, err)
-	model, file := startSourceModel(t, *fillsTokens), changeSampleFile{TokenKey: strings.TrimSpace(string(key)), HasFullTokens: *fillsTokens}
+	model, file := startSourceModel(t, *fillsTokens),
+		changeSampleFile{TokenKey: strings.TrimSpace(string(key)), HasFullTokens: *fillsTokens}
 	config, nodes := model.formatConfig(t, nil), &sampleFile{TokenKey: file.TokenKey}
 	gatewayConfig, _ := startGatewayOf(t, *sampledBinary, config)
-	urls := []string{nodes.startEngine(t, *sampledBinary, string(config)), nodes.startEngine(t, *sampledBinary, string(gatewayConfig))}
+	urls := []string{nodes.startEngine(t, *sampledBinary, string(config)),
+		nodes.startEngine(t, *sampledBinary, string(gatewayConfig))}
 	var mutex sync.Mutex
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range *changeSeedCount {
 			t.Run(strconv.Itoa(seed), func(t *testing.T) {
 				t.Parallel()
-				drawn := &changeSampler{t: t, model: model, random: rand.New(rand.NewPCG(uint64(seed), 0)), isDelivered: map[string]bool{}}
-				drawn.WalkName, drawn.UsesGateway, drawn.walk.url = fmt.Sprintf("w%05d", seed), seed%2 == 1, urls[seed%2]
+				drawn := &changeSampler{t: t, model: model, random: rand.New(rand.NewPCG(uint64(seed), 0)),
+					isDelivered: map[string]bool{}}
+				drawn.WalkName, drawn.UsesGateway, drawn.walk.url = fmt.Sprintf("w%05d", seed), seed%2 == 1,
+					urls[seed%2]
 				if err := drawn.drawSample(); err != nil {
 					t.Skipf("the release gives no sample: %v", err)
 				}
@@ -236,7 +244,8 @@ func TestGenerateChangeSamples(t *testing.T) {
 			})
 		}
 	})
-	slices.SortFunc(file.Samples, func(left, right changeSample) int { return cmp.Compare(left.WalkName, right.WalkName) })
+	slices.SortFunc(file.Samples,
+		func(left, right changeSample) int { return cmp.Compare(left.WalkName, right.WalkName) })
 	text, err := yaml.Marshal(file)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(*changeSamplesPattern, text, 0o600))

@@ -22,7 +22,8 @@ import (
 // These tests continue walks that a release began over sources which change, expire their cursors, or sort their rows
 // without a time anywhere. TestGenerateChangeSamples writes the samples.
 
-var changeSamplesPattern = flag.String("samples.changes", "testdata/changes/*.yaml", "the files with the samples of changing sources")
+var changeSamplesPattern = flag.String("samples.changes", "testdata/changes/*.yaml",
+	"the files with the samples of changing sources")
 
 type changeSampleFile struct {
 	TokenKey string `yaml:"token_key"`
@@ -81,7 +82,8 @@ func (w *changedWalk) fetchPage(t *testing.T, request api.SearchRequest) (*api.P
 		var problem api.Problem
 		_ = json.Unmarshal(reply.body, &problem) // Any other body has no remedy.
 		switch {
-		case w.hasChanges && len(problem.Sources) > 0 && problem.Sources[0].Code == api.SourceChanged && request.PageToken != "":
+		case w.hasChanges && len(problem.Sources) > 0 && problem.Sources[0].Code == api.SourceChanged &&
+			request.PageToken != "":
 			request.RestartSources = append(request.RestartSources, problem.Sources[0].Source)
 		case w.getSequentialURL != nil && strings.Contains(problem.Detail, "read_mode: sequential"):
 			w.url, w.getSequentialURL = w.getSequentialURL(), nil
@@ -130,7 +132,8 @@ func (s *changeSample) checkRows(t *testing.T, model *sourceModel, rows []api.Ro
 		}
 		actual = append(actual, name)
 	}
-	lost := slices.DeleteFunc(slices.Clone(expected[s.PreviousRowCount:]), func(name string) bool { return !isPending[name] })
+	lost := slices.DeleteFunc(slices.Clone(expected[s.PreviousRowCount:]),
+		func(name string) bool { return !isPending[name] })
 	assert.Empty(t, lost, "lost rows")
 	assert.Empty(t, repeated, "unmarked repeats")
 	if hasExactOrder { // A previous page can also end at its scan limit.
@@ -186,7 +189,8 @@ func (s *changeSample) check(t *testing.T, model *sourceModel, urlByName map[str
 	for index, name := range []string{"kept", "null_keys", "read_mode"} {
 		t.Run(name, func(t *testing.T) {
 			if s.Kind == "count" {
-				assert.Equal(t, s.Rows, formatCounts(readCount(t, urlByName[name], api.SearchRequest{PageToken: s.Token})))
+				assert.Equal(t, s.Rows,
+					formatCounts(readCount(t, urlByName[name], api.SearchRequest{PageToken: s.Token})))
 				return
 			}
 			walk := &changedWalk{url: urlByName[name], hasChanges: s.Epoch > 0}
@@ -213,9 +217,11 @@ func TestSamplesOfChangingSourcesLoseNoRowAndMarkRepeats(t *testing.T) {
 				t.Skip("the searches have hundreds of sources")
 			}
 			model := startSourceModel(t, file.HasFullTokens)
-			urlsByRoute := map[bool]map[string]string{false: file.startNodes(t, model, false), true: file.startNodes(t, model, true)}
+			urlsByRoute := map[bool]map[string]string{false: file.startNodes(t, model, false),
+				true: file.startNodes(t, model, true)}
 			for _, sample := range file.Samples {
-				t.Run(fmt.Sprintf("%s,%s,%s,gateway=%t", sample.WalkName, sample.Kind, sample.Order, sample.UsesGateway), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s,%s,%s,gateway=%t", sample.WalkName, sample.Kind, sample.Order,
+					sample.UsesGateway), func(t *testing.T) {
 					t.Parallel()
 					sample.check(t, model, urlsByRoute[sample.UsesGateway])
 				})

@@ -55,8 +55,9 @@ func newModelSource(index int, size modelSize) *modelSource {
 	choose := func(values ...string) string { return values[random.IntN(len(values))] }
 	created := &modelSource{
 		name: fmt.Sprintf("s%03d", index), maxPageSize: []int{5, 12, 40, 200}[random.IntN(4)],
-		cursorType:   choose("offset", "keyset", "hidden_offset", "key", "expiring"),
-		timePushdown: choose("exact", "exact", "inexact", "none"), untimedRows: choose("none", "none", "first", "first", "last", "end", "unreadable"),
+		cursorType:    choose("offset", "keyset", "hidden_offset", "key", "expiring"),
+		timePushdown:  choose("exact", "exact", "inexact", "none"),
+		untimedRows:   choose("none", "none", "first", "first", "last", "end", "unreadable"),
 		isOrderedByID: random.IntN(2) == 0, shufflesTies: random.IntN(5) == 0,
 	}
 	created.hasLoopGuard = created.cursorType == "key" && random.IntN(2) == 0
@@ -65,7 +66,8 @@ func newModelSource(index int, size modelSize) *modelSource {
 	}
 	secondCount, matchShare := []int{4, 40, 4000}[random.IntN(3)], []float64{0.05, 0.3, 0.9}[random.IntN(3)]
 	for id := range 20 + random.IntN(size.extraRowCount) {
-		row := modelRow{id: id, second: random.IntN(secondCount) * 4000 / secondCount, rank: random.IntN(1000), endEpoch: modelEpochCount}
+		row := modelRow{id: id, second: random.IntN(secondCount) * 4000 / secondCount, rank: random.IntN(1000),
+			endEpoch: modelEpochCount}
 		row.lacksTime, row.isMatch = created.untimedRows != "none" && random.IntN(6) == 0, random.Float64() < matchShare
 		switch epoch := 1 + random.IntN(modelEpochCount-1); random.IntN(25) {
 		case 0:
@@ -146,7 +148,8 @@ func (s *modelSource) accepts(filter *modelFilter, row *modelRow) bool {
 		return true
 	}
 	sign := rowTime.Compare(bound)
-	return sign == 0 && strings.Contains(filter.Op, "e") || sign < 0 && filter.Op[0] == 'l' || sign > 0 && filter.Op[0] == 'g'
+	return sign == 0 && strings.Contains(filter.Op, "e") || sign < 0 && filter.Op[0] == 'l' || sign > 0 &&
+		filter.Op[0] == 'g'
 }
 
 type modelRequest struct {
@@ -256,7 +259,8 @@ func startSourceModel(t *testing.T, isLarge bool) *sourceModel {
 				writer.WriteHeader(http.StatusBadRequest)
 				return
 			}
-			if _, isInterrupted := model.interruptedWalkNames.Load(request.Filter.findWalkName()); isInterrupted && (request.Cursor != nil || request.Filter.And != nil) {
+			if _, isInterrupted := model.interruptedWalkNames.Load(request.Filter.findWalkName()); isInterrupted &&
+				(request.Cursor != nil || request.Filter.And != nil) {
 				writer.WriteHeader(http.StatusForbidden)
 				return
 			}
@@ -277,11 +281,14 @@ func (m *sourceModel) formatConfig(t *testing.T, edit func(*modelSource, map[str
 	var entries []map[string]any
 	for _, served := range m.sources {
 		entry := map[string]any{
-			"name": served.name, "type": "native", "url": m.url + "/" + served.name, "sortable": true, "warm_connections": 0,
-			"max_page_size": served.maxPageSize, "max_cursor_bytes": 8, "max_connections": 2,
-			"cursor_type": cmp.Or(map[string]string{"offset": "offset", "keyset": "keyset"}[served.cursorType], "opaque"),
+			"name": served.name, "type": "native", "url": m.url + "/" + served.name, "sortable": true,
+			"warm_connections": 0,
+			"max_page_size":    served.maxPageSize, "max_cursor_bytes": 8, "max_connections": 2,
+			"cursor_type": cmp.Or(map[string]string{"offset": "offset", "keyset": "keyset"}[served.cursorType],
+				"opaque"),
 			"fields": map[string]map[string]string{
-				"walk": {"type": "keyword", "pushdown": "exact"}, "tag": {"type": "keyword"}, "time": {"type": "time", "pushdown": served.timePushdown},
+				"walk": {"type": "keyword", "pushdown": "exact"}, "tag": {"type": "keyword"},
+				"time": {"type": "time", "pushdown": served.timePushdown},
 			},
 		}
 		if served.isOrderedByID {
@@ -295,7 +302,8 @@ func (m *sourceModel) formatConfig(t *testing.T, edit func(*modelSource, map[str
 		}
 		entries = append(entries, entry)
 	}
-	config, err := json.Marshal(map[string]any{"auth": map[string]string{"mode": "none"}, "token_key_file": "token.keys", "sources": entries})
+	config, err := json.Marshal(map[string]any{"auth": map[string]string{"mode": "none"},
+		"token_key_file": "token.keys", "sources": entries})
 	require.NoError(t, err)
 	return config
 }

@@ -33,9 +33,9 @@ What failed on the way, each found by a stored or a drawn sample:
 
 ## Rows without a time
 
-The old reader probed whether such rows end a stream, and if so delivered them after all other sources. The new one delivers those of an undeclared source
-where they stand, which changed the order of the stored `newest` samples with such a source. A converted plan has `DefersUntimedRows`, unless its position shows that
-such rows stand among the others. If they do so only later, the rest of that source comes last and is marked `late`. No row is lost either way.
+The old reader probed whether such rows end a stream, and if so delivered them after all other sources. At first the new one delivered those of an undeclared source
+where they stand, which changed the order of the stored `newest` samples with such a source. A flag in converted plans restored it, and then became the rule of
+the merge for every walk: a row without a time that follows one with a time ends the order.
 
 Previous could be kept for a converted walk over an undeclared source, by reading it from the start. It is refused instead, since rows that end both orders
 would appear before the first page. A stored previous-page token still opens.

@@ -27,7 +27,8 @@ func loadSamples(t testing.TB, pattern string, stride int) (samples []envelope) 
 		require.NoError(t, err)
 		keys, err := ParseKeyRing(sampleKeyPattern.FindSubmatch(text)[1])
 		require.NoError(t, err)
-		for matches := sampleTokenPattern.FindAllSubmatch(text, -1); len(matches) > 0; matches = matches[min(stride, len(matches)):] {
+		for matches := sampleTokenPattern.FindAllSubmatch(text, -1); len(matches) > 0; matches = matches[min(stride,
+			len(matches)):] {
 			sealed, err := keys.decrypt(strings.Split(string(matches[0][1]), checkpointSeparator)[0])
 			require.NoError(t, err)
 			samples = append(samples, sealed)
@@ -46,7 +47,8 @@ func requireRoundTrip(t *testing.T, opened *Token, payload Payload) {
 		require.Equal(t, opened.Plan.Sources[index], planned)
 		require.Equal(t, expected.HasRemainingRows(), actual.HasRemainingRows())
 		if !decoded.State.HasFrontier {
-			require.Equal(t, expected.Continuation.Shorten(iterator.DetailMinimal), actual.Continuation.Shorten(iterator.DetailMinimal))
+			require.Equal(t, expected.Continuation.Shorten(iterator.DetailMinimal),
+				actual.Continuation.Shorten(iterator.DetailMinimal))
 		}
 	}
 }

@@ -16,7 +16,9 @@ func (s *siteStream) convertEarlierCursor(
 ) (iterator.Method, error) {
 	converted, err := legacy.ConvertGatewayPosition(s.start.Continuation, &legacy.Upstream{
 		Connector: connector, Planned: s.asked.Method, StreamFormat: s.asked.StreamFormat, Define: defineStream,
-		Scan: func(definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool) error {
+		Scan: func(
+			definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool,
+		) error {
 			return s.scanBatches(ctx, definition, start, minRowCount, yield)
 		},
 	})
@@ -28,7 +30,8 @@ func (s *siteStream) convertEarlierCursor(
 // scanBatches implements legacy.Upstream.Scan. No continuation holds its progress, so the limits of a reply do not
 // apply.
 func (s *siteStream) scanBatches(
-	ctx context.Context, definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool,
+	ctx context.Context, definition *stream.Definition, start iterator.Continuation, minRowCount int64,
+	yield func(*iterator.Batch) bool,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

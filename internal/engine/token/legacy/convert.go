@@ -33,7 +33,8 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 		mayHaveSharedTail := capabilities != nil && capabilities.MaySortNullsLast && !capabilities.NullKeys.IsDeclared()
 		stored.marksInferredRows = stored.marksInferredRows || w.State.IsBackward && mayHaveSharedTail
 		if state.Spacing = stored.spacing; isGateway {
-			state.Continuation = stored.convertForGateway(&planned.Method, w.gatewaySettings[index].markerPageSize, state.StreamFormat)
+			markerPageSize := w.gatewaySettings[index].markerPageSize
+			state.Continuation = stored.convertForGateway(&planned.Method, markerPageSize, state.StreamFormat)
 		} else {
 			state.Continuation = stored.convert(&planned.Method)
 		}
@@ -51,7 +52,8 @@ func (w *Walk) isGateway(index int, capabilities *source.Capabilities) bool {
 	switch {
 	case !planned.Method.HasStableCursors() || !planned.IsFiltered || planned.Window > maxMarkerWindow:
 		return false
-	case w.gatewaySettings[index].isDescribed || capabilities != nil && capabilities.CursorFormat == gatewayCursorFormat:
+	case w.gatewaySettings[index].isDescribed,
+		capabilities != nil && capabilities.CursorFormat == gatewayCursorFormat:
 		return true
 	case w.Plan.IsFormat1: // Its hash has 8 bits.
 		return capabilities == nil && uint8(difference) == 0

@@ -18,7 +18,9 @@ type Upstream struct {
 	Define func(method iterator.Method, isGuarded bool) *stream.Definition
 	// Scan passes the batches of definition from start to yield, until that returns false or the stream ends. It
 	// expects to read at least minRowCount rows.
-	Scan func(definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool) error
+	Scan func(
+		definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool,
+	) error
 }
 
 // GatewayStart is a point in the stream of a gateway's source.
@@ -118,7 +120,9 @@ func (u *Upstream) convertCursor(stored *gatewayPosition) (_ GatewayStart, isFou
 			}
 			isGuarded := plan.NeedsGuard(u.Connector, method) != hasOtherGuard
 			if decoded := decodeGatewayCursor(stored.cursor, u.Define(method, isGuarded)); decoded != nil {
-				start := GatewayStart{Method: method, IsGuarded: isGuarded, HasEarlierKeys: decoded.hasEarlierKeys, IsAtEnd: decoded.isAtEnd}
+				start := GatewayStart{
+					Method: method, IsGuarded: isGuarded, HasEarlierKeys: decoded.hasEarlierKeys, IsAtEnd: decoded.isAtEnd,
+				}
 				u.convertCursorPosition(&start, &decoded.position, stored)
 				return start, true
 			}
@@ -165,7 +169,9 @@ func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) 
 
 // restart returns the point before the ties of stored, which it marks.
 func (u *Upstream) restart(stored *gatewayPosition) (GatewayStart, error) {
-	marked := position{key: stored.key, repeats: repeats{rowCount: maxCount, restartCount: 1}, marksInferredRows: u.mayInferKeys()}
+	marked := position{
+		key: stored.key, repeats: repeats{rowCount: maxCount, restartCount: 1}, marksInferredRows: u.mayInferKeys(),
+	}
 	if stored.hasKey {
 		return u.newStart(u.selectKeyedMethod(), marked.convertKeyed()), nil
 	}
@@ -176,7 +182,8 @@ func (u *Upstream) restart(stored *gatewayPosition) (GatewayStart, error) {
 			return u.newStart(method, marked.convert(&method)), nil
 		}
 	}
-	return GatewayStart{}, source.Errorf(api.SourceChanged, "rows before the position have changed, and the token holds no key")
+	return GatewayStart{}, source.Errorf(api.SourceChanged,
+		"rows before the position have changed, and the token holds no key")
 }
 
 // getPinnedClass returns the class of the gateway's method, if StreamFormat is not zero.

@@ -117,7 +117,8 @@ type gatewayCursor struct {
 // decodeGatewayCursor returns nil unless data is a cursor of definition.
 func decodeGatewayCursor(data []byte, definition *stream.Definition) *gatewayCursor {
 	for _, layout := range cursorLayouts {
-		reader := &bitReader{Reader: bitstream.NewReader(data), precision: precision{anchorNibbles: 0xc03f}, version: layout.version}
+		reader := &bitReader{Reader: bitstream.NewReader(data), version: layout.version}
+		reader.anchorNibbles = 0xc03f
 		if !layout.hasCursorsOf(definition) || layout.hashDefinition(definition) != reader.ReadBits(cursorHashWidth) {
 			continue
 		}

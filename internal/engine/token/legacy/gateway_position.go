@@ -43,7 +43,9 @@ const (
 )
 
 // convertForGateway is convert for a position in the stream of a gateway.
-func (p *position) convertForGateway(method *iterator.Method, markerPageSize int, format source.StreamFormat) iterator.Continuation {
+func (p *position) convertForGateway(
+	method *iterator.Method, markerPageSize int, format source.StreamFormat,
+) iterator.Continuation {
 	p.normalizeKey(method)
 	// Marks count rows of that stream too, so all ties come again. Without a restart, an earlier anchor is only a
 	// precaution.

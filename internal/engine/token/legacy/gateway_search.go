@@ -43,7 +43,8 @@ func (c *markerCounter) addRow(stored *gatewayPosition, hash uint64, isMatch boo
 func trustsTieOrder(stored *gatewayPosition, capabilities *source.Capabilities) bool {
 	const minOrderedTies = 8
 	hasOrder := stored.hasKey && (stored.hasOrderedTies || capabilities.ReversesTies)
-	return hasOrder && stored.tieCount > 1 && (stored.tieDigest == 0 || stored.tieCount >= minOrderedTies && !capabilities.HasMovableTies())
+	return hasOrder && stored.tieCount > 1 &&
+		(stored.tieDigest == 0 || stored.tieCount >= minOrderedTies && !capabilities.HasMovableTies())
 }
 
 // computeWindow returns the rows of a turn as formats 2 to 5 derived them for a stream of class from pageSize.
@@ -105,7 +106,8 @@ func (u *Upstream) listMarkerCounters(stored *gatewayPosition) (counters []marke
 	for _, window := range u.listMarkerWindows(stored) {
 		for _, hashesIDs := range []bool{false, true} {
 			interval := uint64(max(window/markersPerPage, minInterval))
-			counters = append(counters, markerCounter{interval: interval, hashesIDs: hashesIDs, needsOnlyAnchor: needsOnlyAnchor})
+			counters = append(counters,
+				markerCounter{interval: interval, hashesIDs: hashesIDs, needsOnlyAnchor: needsOnlyAnchor})
 		}
 	}
 	return counters
@@ -126,8 +128,8 @@ func (u *Upstream) listSearchMethods(stored *gatewayPosition) []iterator.Method 
 		return methods[pinnedIndex:][:1]
 	case best.Order == planned.Order:
 		return []iterator.Method{planned}
-	case u.Planned.Class == iterator.ClassKeyset && !u.Define(best, false).KeepsSourceOrder: // The entry had announced a key.
-		return []iterator.Method{best, planned}
+	case u.Planned.Class == iterator.ClassKeyset && !u.Define(best, false).KeepsSourceOrder:
+		return []iterator.Method{best, planned} // The entry had announced a key.
 	}
 	return []iterator.Method{planned, best}
 }
@@ -150,7 +152,8 @@ func (u *Upstream) search(stored *gatewayPosition) (_ GatewayStart, isFound bool
 func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition) (isFound bool, err error) {
 	counters, mayInferKeys := u.listMarkerCounters(stored), u.mayInferKeys()
 	lacksRows := func(counter markerCounter) bool { return counter.count < stored.tieCount || counter.needsOnlyAnchor }
-	err = u.Scan(u.Define(start.Method, start.IsGuarded), start.Continuation, stored.tieCount, func(batch *iterator.Batch) bool {
+	definition := u.Define(start.Method, start.IsGuarded)
+	err = u.Scan(definition, start.Continuation, stored.tieCount, func(batch *iterator.Batch) bool {
 		var end int
 		end, isFound = findAnchor(batch, stored, counters, mayInferKeys)
 		if checkpoint, exists := batch.Resumer.GetContinuation(end); exists {
@@ -163,7 +166,9 @@ func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition
 
 // findAnchor adds the ties of stored in batch to counters. It returns the index after the anchor, or else after those
 // ties.
-func findAnchor(batch *iterator.Batch, stored *gatewayPosition, counters []markerCounter, mayInferKeys bool) (end int, isFound bool) {
+func findAnchor(
+	batch *iterator.Batch, stored *gatewayPosition, counters []markerCounter, mayInferKeys bool,
+) (end int, isFound bool) {
 	matches := batch.Matches
 	for index, row := range batch.Rows {
 		isMatch := len(matches) > 0 && matches[0].Index == index

@@ -34,7 +34,8 @@ func (s describedSource) Capabilities() source.Capabilities { return s.capabilit
 // after a row holds the number of rows so far.
 func newUpstream(cursorType source.CursorType, isOrdered bool) *Upstream {
 	connector := describedSource{capabilities: source.Capabilities{
-		CursorType: cursorType, CursorFormat: "native", MaxPageSize: 100, MaxCursorBytes: 4, MaxIDBytes: 30, Sortable: true,
+		CursorType: cursorType, CursorFormat: "native", MaxPageSize: 100, MaxCursorBytes: 4, MaxIDBytes: 30,
+		Sortable: true,
 	}}
 	if isOrdered {
 		connector.capabilities.OrderedBy.Field = source.IDField
@@ -42,7 +43,8 @@ func newUpstream(cursorType source.CursorType, isOrdered bool) *Upstream {
 	batch, checkpoints := &iterator.Batch{RowCount: 1000, IsLast: true}, iterator.Checkpoints{}
 	for index := range batch.RowCount {
 		batch.Rows = append(batch.Rows, iterator.ScannedRow{Hash: xxh3.HashString(strconv.Itoa(index))})
-		checkpoints = append(checkpoints, iterator.Checkpoint{RowCount: index + 1, Continuation: iterator.Continuation{Hint: strconv.Itoa(index + 1)}})
+		checkpoints = append(checkpoints, iterator.Checkpoint{RowCount: index + 1,
+			Continuation: iterator.Continuation{Hint: strconv.Itoa(index + 1)}})
 		if index%10 == 0 {
 			batch.Matches = append(batch.Matches, iterator.Match{Index: index})
 		}
@@ -69,14 +71,16 @@ var format1Cursors = []struct {
 }{
 	{source.CursorKeyset, false, "n71sJ_____g", gatewayCursor{position: position{hint: &hint{cursor: longestCursor}}}},
 	{source.CursorKeyset, false, "n72A", gatewayCursor{isAtEnd: true}},
-	{source.CursorOffset, false, "FKdAAAAAAAAAAIAAAQAAAf________-A", gatewayCursor{position: position{tieCount: 1 << 39}}},
+	{source.CursorOffset, false, "FKdAAAAAAAAAAIAAAQAAAf________-A",
+		gatewayCursor{position: position{tieCount: 1 << 39}}},
 	{
 		source.CursorOpaque, false, "AlxsJ_____gAAAAAOAAAABwgAAAIAAAQAAAf________-A",
 		gatewayCursor{position: position{tieCount: 900, hint: &hint{cursor: longestCursor, skipCount: 7}}},
 	},
 	{
 		source.CursorOpaque, true, "_ltsJ_____gAAAAAAAAAABwlnn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fn5-fg",
-		gatewayCursor{position: position{tieCount: 900, lastID: strings.Repeat("~", 30), hint: &hint{cursor: longestCursor}}},
+		gatewayCursor{position: position{tieCount: 900, lastID: strings.Repeat("~", 30),
+			hint: &hint{cursor: longestCursor}}},
 	},
 }
 
@@ -105,7 +109,8 @@ func TestTimeKeysetKeepsTheKeyRulesOfItsFirstGateway(t *testing.T) {
 	upstream := newUpstream(source.CursorKeyset, false)
 	upstream.Planned.Order = source.OrderOldest
 	definition := upstream.Define(plan.ListMethods(upstream.Connector, source.OrderOldest)[0], false)
-	for layout, expected := range map[cursorLayout]bool{{version: 1}: true, {version: 4}: false, {version: 4, hasEarlierKeys: true}: true} {
+	for layout, expected := range map[cursorLayout]bool{{version: 1}: true, {version: 4}: false,
+		{version: 4, hasEarlierKeys: true}: true} {
 		var writer bitstream.Writer
 		writer.WriteBits(layout.hashDefinition(definition)<<2|1, cursorHashWidth+2)
 		cursorpack.Write(&writer, longestCursor.Value)
@@ -139,7 +144,8 @@ func TestPositionWithoutCursorIsFoundAmongMatchesAndMarkers(t *testing.T) {
 }
 
 func TestChangedPositionRestartsWithMarksUnlessItsCursorIsForeign(t *testing.T) {
-	upstream, stored := newUpstream(source.CursorOpaque, false), gatewayPosition{tieCount: 5, anchor: newSignature(xxh3.HashString("deleted"))}
+	upstream, stored := newUpstream(source.CursorOpaque, false),
+		gatewayPosition{tieCount: 5, anchor: newSignature(xxh3.HashString("deleted"))}
 	start, err := ConvertGatewayPosition(stored.encode(), upstream)
 	require.NoError(t, err)
 	assert.Equal(t, (&iterator.KeylessState{MarksRows: true}).NewContinuation(), start.Continuation)
@@ -153,12 +159,14 @@ func TestChangedPositionRestartsWithMarksUnlessItsCursorIsForeign(t *testing.T) 
 
 func FuzzConvertGatewayPosition(f *testing.F) {
 	for _, stored := range format1Cursors {
-		encoded := (&gatewayPosition{tieCount: 1, anchor: newSignature(1), cursor: decodeBase64(f, stored.text)}).encode()
+		encoded := (&gatewayPosition{tieCount: 1, anchor: newSignature(1),
+			cursor: decodeBase64(f, stored.text)}).encode()
 		f.Add(uint8(stored.cursorType), stored.isOrdered, encoded.Position, encoded.Hint)
 	}
 	f.Fuzz(func(t *testing.T, cursorType uint8, isOrdered bool, encodedPosition, encodedHint string) {
 		stored := iterator.Continuation{Position: encodedPosition, Hint: encodedHint}
-		if _, err := ConvertGatewayPosition(stored, newUpstream(source.CursorType(cursorType%4), isOrdered)); err != nil {
+		if _, err := ConvertGatewayPosition(stored,
+			newUpstream(source.CursorType(cursorType%4), isOrdered)); err != nil {
 			require.ErrorAs(t, err, new(*source.Error))
 		}
 	})
@@ -168,8 +176,10 @@ func FuzzConvertGatewayPosition(f *testing.F) {
 func FuzzReadPosition(f *testing.F) {
 	f.Add(uint8(0), []byte("\xc1\x23\x45\x67\x89\xab\xcd\xef\x01\x23\x45\x67\x89\xab\xcd\xef\xff\xff\xff\xff"))
 	f.Fuzz(func(t *testing.T, selector uint8, data []byte) {
-		method := iterator.Method{Class: iterator.Class(selector & 3), HasKey: selector&4 != 0, CursorType: source.CursorType(selector >> 3 & 3)}
-		reader := &bitReader{Reader: bitstream.NewReader(data), precision: levels[0].precision, version: 2 + selector>>5&3}
+		method := iterator.Method{Class: iterator.Class(selector & 3), HasKey: selector&4 != 0,
+			CursorType: source.CursorType(selector >> 3 & 3)}
+		reader := &bitReader{Reader: bitstream.NewReader(data), precision: levels[0].precision,
+			version: 2 + selector>>5&3}
 		decoded := position{rowCount: 1000}
 		if reader.readPosition(&method, &decoded); reader.Err() != nil {
 			return

@@ -28,7 +28,8 @@ const (
 
 // buildPayload returns an uncompressed token whose only source is exhausted.
 func buildPayload(version byte, encodedPlan string, hasFormat3Keys bool) []byte {
-	writer := bitstream.NewWriter(slices.Concat(binary.AppendUvarint(nil, uint64(len(encodedPlan))), []byte(encodedPlan), []byte{0}))
+	writer := bitstream.NewWriter(slices.Concat(binary.AppendUvarint(nil, uint64(len(encodedPlan))),
+		[]byte(encodedPlan), []byte{0}))
 	if version > 1 {
 		writer.WriteBool(encodedPlan == format1Plan)
 	}
@@ -62,7 +63,8 @@ func TestWalkKeepsTheKeyRulesOfItsPosition(t *testing.T) {
 		{4, pinnedPlan, false, source.KeyRulesCurrent},
 		{5, precisePlan, false, source.KeyRulesTruncatedTime},
 	} {
-		walk, err := Decode(testCase.version, buildPayload(testCase.version, testCase.encodedPlan, testCase.hasFormat3Keys), keepText)
+		walk, err := Decode(testCase.version,
+			buildPayload(testCase.version, testCase.encodedPlan, testCase.hasFormat3Keys), keepText)
 		require.NoError(t, err, "%+v", testCase)
 		assert.Equal(t, testCase.expected, walk.Plan.Sources[0].KeyRules, "%+v", testCase)
 		assert.Equal(t, samplePageSize, walk.PageSize)
@@ -77,10 +79,12 @@ func TestRowsWithoutATimeGetTheKeyOfTheirSegment(t *testing.T) {
 		stored   position
 		expected iterator.Key
 	}{
-		"no row has a time":     {position{key: iterator.LastKey, tail: tailAmbiguous, rowCount: 3, tieCount: 3}, iterator.FirstKey},
-		"none is consumed":      {position{key: iterator.LastKey, tail: tailAmbiguous}, iterator.FirstKey},
-		"they follow some rows": {position{key: iterator.LastKey, tail: tailAmbiguous, rowCount: 9, tieCount: 3}, iterator.LastKey},
-		"the walk has turned":   {position{key: lastTime.GetSuccessor()}, iterator.LastKey},
+		"no row has a time": {position{key: iterator.LastKey, tail: tailAmbiguous, rowCount: 3, tieCount: 3},
+			iterator.FirstKey},
+		"none is consumed": {position{key: iterator.LastKey, tail: tailAmbiguous}, iterator.FirstKey},
+		"they follow some rows": {position{key: iterator.LastKey, tail: tailAmbiguous, rowCount: 9, tieCount: 3},
+			iterator.LastKey},
+		"the walk has turned": {position{key: lastTime.GetSuccessor()}, iterator.LastKey},
 	} {
 		assert.Equal(t, testCase.expected, testCase.stored.convert(oldest).Key, name)
 	}
@@ -99,7 +103,8 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestAnchorOfTwelveBitsFindsItsRow(t *testing.T) {
-	contract := iterator.Contract{Method: iterator.Method{CursorType: source.CursorOffset, Order: source.OrderSource}, Window: 9}
+	contract := iterator.Contract{Method: iterator.Method{CursorType: source.CursorOffset, Order: source.OrderSource},
+		Window: 9}
 	contract.Capabilities.MaxPageSize = 10
 	stored := position{rowCount: 3, tieCount: 3, brokenTrends: allTrends, anchor: signature{bits: 0xab2, nibbles: 0x7}}
 	converted := stored.convert(&contract.Method).Shorten(iterator.DetailMinimal)

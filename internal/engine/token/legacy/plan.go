@@ -56,7 +56,8 @@ func (r *planReader) readSchemas() []query.Schema {
 		for fieldIndex := range schemas[index] {
 			name, packed := r.readText(), r.readInteger(1<<13)
 			schemas[index][fieldIndex] = query.Field{
-				Name: name, Type: query.FieldType(packed >> 2 & 7), Pushdown: query.Pushdown(packed & 3), Traits: query.Traits(packed >> 5),
+				Name: name, Type: query.FieldType(packed >> 2 & 7), Pushdown: query.Pushdown(packed & 3),
+				Traits: query.Traits(packed >> 5),
 			}
 		}
 	}
@@ -104,7 +105,8 @@ var columns = []column{
 	func(s *plan.Source, _ *gatewaySettings, value int) { s.FormatHash = uint32(value) },
 	func(s *plan.Source, settings *gatewaySettings, value int) {
 		s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty = value&1 != 0, value&2 != 0, value&4 != 0, value&8 != 0
-		s.Method.CursorType, s.IsPrefiltered, settings.isDescribed = source.CursorType(value>>4&3), value&64 != 0, value&128 != 0
+		s.Method.CursorType = source.CursorType(value >> 4 & 3)
+		s.IsPrefiltered, settings.isDescribed = value&64 != 0, value&128 != 0
 	},
 	func(s *plan.Source, _ *gatewaySettings, value int) { s.FormatHash |= uint32(value) << 8 },
 	func(s *plan.Source, _ *gatewaySettings, value int) { s.FormatHash |= uint32(value) << 16 },
@@ -160,7 +162,8 @@ func (r *planReader) readMethod(planned *plan.Source) {
 	}
 	packed %= methodCount
 	method.Order = [orderCount]source.Order{source.OrderSource, source.OrderNewest, source.OrderOldest}[packed>>4]
-	method.Class, method.HasKey, method.Ordering = iterator.Class(packed>>2&3), packed&1 != 0, plan.GetTimeOrdering(method.Order)
+	method.Class, method.HasKey = iterator.Class(packed>>2&3), packed&1 != 0
+	method.Ordering = plan.GetTimeOrdering(method.Order)
 	if method.Order == source.OrderSource {
 		method.Ordering = source.Ordering{Field: r.readText(), IsDescending: packed&2 != 0}
 	}

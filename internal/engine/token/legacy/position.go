@@ -23,10 +23,9 @@ type position struct {
 	// brokenTrends holds the orders that some ties have not kept.
 	brokenTrends uint8
 	tail         tailState
-	// hasInferredRows is true once a row was consumed whose key was inferred from a neighbor. marksInferredRows is true
-	// once such keys may have changed, and hasLeadingTies if such rows before the ties count among them.
-	hasInferredRows, marksInferredRows, hasLeadingTies bool
-	repeats                                            repeats
+	// marksInferredRows is true once the keys that were inferred for the rows without one may have changed.
+	marksInferredRows bool
+	repeats           repeats
 	// maxRank, history and the hashes of the neighbors are the detectors of a stream without an order. Each may be
 	// zero.
 	maxRank                          uint32
@@ -154,7 +153,9 @@ func (r *bitReader) readTieCount() int64 {
 
 func (r *bitReader) readKeyedRepeats(target *position, detail int) {
 	if r.version >= 4 {
-		target.hasInferredRows, target.marksInferredRows, target.hasLeadingTies = r.ReadBool(), r.ReadBool(), r.ReadBool()
+		r.ReadBool() // Whether a row with an inferred key was consumed.
+		target.marksInferredRows = r.ReadBool()
+		r.ReadBool() // Whether such rows lead the ties.
 	}
 	target.repeats.restartCount = r.ReadCount(maxRestartCount)
 	if detail == detailMinimal || r.ReadBool() {

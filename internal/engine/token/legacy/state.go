@@ -78,8 +78,8 @@ func (r *stateReader) readState() {
 // readNavigation also derives the plan that the positions belong to.
 func (r *stateReader) readNavigation() {
 	navigation := &r.State.Navigation
-	navigation.IsIncomplete, navigation.HasUnorderedTies, navigation.IsRepositioned = r.ReadBool(), r.ReadBool(), r.ReadBool()
-	if !navigation.IsRepositioned {
+	navigation.IsIncomplete, navigation.HasUnorderedTies = r.ReadBool(), r.ReadBool()
+	if navigation.IsRepositioned = r.ReadBool(); !navigation.IsRepositioned {
 		return
 	}
 	navigation.IsBackward, navigation.StartKey, navigation.OffsetBase = r.ReadBool(), r.readKey(), r.readSigned()
@@ -99,8 +99,8 @@ func (r *stateReader) readTurn() {
 		maxRowOffset, maxTurnMatches, maxScannedRows    = 1<<50 - 2, 20, 120_000
 	)
 	state, isTimeOrder := r.State, r.Plan.Order != api.OrderInterleave
-	state.RowOffset, state.Turn, r.rowCountWidth = r.ReadCount(maxRowOffset), r.readSourceIndex(), r.readInt(rowCountWidthWidth)
-	if r.rowCountWidth > maxRowCountWidth {
+	state.RowOffset, state.Turn = r.ReadCount(maxRowOffset), r.readSourceIndex()
+	if r.rowCountWidth = r.readInt(rowCountWidthWidth); r.rowCountWidth > maxRowCountWidth {
 		r.Fail()
 	}
 	if isTimeOrder {

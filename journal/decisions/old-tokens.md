@@ -43,7 +43,8 @@ would appear before the first page. A stored previous-page token still opens.
 ## Evidence
 
 Besides the stored samples, the five released binaries drew 4,038 walks over changing sources, half of them through a gateway, and each was continued with three
-configurations. One token of format 1 repeated 4 rows unmarked: its source has no key in that format, and its anchor had been edited and had moved to the first row.
+configurations. None lost a row. One of format 1 showed that a moved anchor was accepted as the first row, which the reader now rejects. Two previous-page
+tokens repeat the leading rows without a time unmarked, if `read_mode: sequential` is added before they are opened.
 A further 203 tokens that were as full as their release accepts, and 198 checkpoints of counts, continued correctly.
 
 ## Limits

@@ -25,7 +25,7 @@ type Iterator interface {
 type BatchQueue interface {
 	// TakeBatch returns the next batch if that is so, and otherwise nil. The driver calls it before each PlanReads.
 	TakeBatch() (*Batch, error)
-	// GetQueuedByteCount returns the sum of Reply.ByteCount over the batches that it holds.
+	// GetQueuedByteCount returns the sum of Reply.ByteCount over the batches that it holds or is still reading.
 	GetQueuedByteCount() int
 }
 

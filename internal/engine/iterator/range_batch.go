@@ -44,6 +44,7 @@ func (r *RangeIterator) TakeBatch() (*Batch, error) {
 // GetQueuedByteCount implements BatchQueue.
 func (r *RangeIterator) GetQueuedByteCount() (byteCount int) {
 	for _, each := range r.ranges {
+		byteCount += each.byteCount
 		for _, queued := range each.batches {
 			byteCount += queued.ByteCount
 		}

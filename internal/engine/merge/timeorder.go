@@ -149,19 +149,16 @@ func (m *timeMerge) seekMatch(index int) {
 	state.HasHead = hasMatch
 }
 
-// getMergeKey returns the key by which match, the next of the source at index, is merged. A row without a time ends the
-// order if one with a time precedes it. A row whose time is unreadable stays where it stands.
+// getMergeKey returns the key by which match, the next of the source at index, is merged.
 func (m *timeMerge) getMergeKey(index int, match *iterator.Match) iterator.Key {
-	if !match.LacksKey || match.IsKeyUnreadable {
-		return match.Key
+	if start := &m.start.Sources[index]; match.LacksKey && !match.IsKeyUnreadable && start.RowCount > 0 {
+		// After a resume without a key, only the bound shows that a row with a time has preceded it.
+		kind := start.Continuation.GetKind()
+		if (kind == iterator.KindKeyless || kind == iterator.KindKeyset) && m.heads[index].Key != iterator.FirstKey {
+			return iterator.LastKey
+		}
 	}
-	// After a resume without a key, only the bound shows that a row with a time has preceded it.
-	kind := m.start.Sources[index].Continuation.GetKind()
-	hasNoKey := m.start.Sources[index].RowCount > 0 && (kind == iterator.KindKeyless || kind == iterator.KindKeyset)
-	if match.Key != iterator.FirstKey || hasNoKey && m.heads[index].Key != iterator.FirstKey {
-		return iterator.LastKey
-	}
-	return match.Key
+	return match.GetMergeKey()
 }
 
 // hasArrivedBehind reports whether the next buffered row of the source at index has arrived behind the position. A source that

@@ -157,6 +157,41 @@ func TestSourceThatRejectsHighOffsetsIsReadToItsEnd(t *testing.T) {
 	}
 }
 
+// requireContinuationWithRanges requires that a walk of the undeclared source of node is refused with the name of the setting, and that its
+// bookmark gives the other rows of 60 once that is set.
+func requireContinuationWithRanges(t *testing.T, node *Engine) {
+	t.Helper()
+	for _, order := range allOrders {
+		for _, pageSize := range []int{1, 5, 7, 100} {
+			request := api.SearchRequest{Query: "*", Order: order, PageSize: &pageSize}
+			rows, refused, err := readUntilRefusal(t, redeclare(t, node, 0, source.NullKeysUndeclared, false), request)
+			require.ErrorContains(t, err, "null_keys", "order %s, page size %d", order, pageSize)
+			rows = append(rows, requireRows(t, redeclare(t, node, 0, source.NullKeysNone, false), refused)...)
+			var delivered deliveries
+			for _, row := range rows {
+				delivered.addRow(row)
+			}
+			delivered.requireAll(t, newRandom(0).Perm(60))
+		}
+	}
+}
+
+func TestBookmarkAtAResultCapContinuesOnceNullKeysIsSet(t *testing.T) {
+	failures := map[string]*source.Error{"clamped offset": source.Errorf(api.SourceCursorLoop, "next_cursor did not advance")}
+	for _, status := range []int{http.StatusBadRequest, http.StatusForbidden, http.StatusGone, http.StatusInternalServerError} {
+		failures[fmt.Sprint("status ", status)] = network.ClassifyStatus(status, nil)
+	}
+	for name, failure := range failures {
+		runOnFakeClock(t, name, func(t *testing.T) {
+			requireContinuationWithRanges(t, newOffsetLimitedEngine(t, 0, failure, math.MaxInt64))
+		})
+	}
+	runOnFakeClock(t, "empty reply", func(t *testing.T) {
+		truncated := offsetTruncatedSource{newUndeclaredTailSource(source.CursorOffset, 3, 0)}
+		requireContinuationWithRanges(t, newEngineOf(t, []*Source{newEngineSource("a", truncated, false)}, 512<<20))
+	})
+}
+
 func TestUndeclaredTailBeyondAnOffsetLimitIsReported(t *testing.T) {
 	node := newOffsetLimitedEngine(t, 2, network.ClassifyStatus(http.StatusBadRequest, nil), math.MaxInt64)
 	for _, pageSize := range []int{1, 2, 5, 29} {

@@ -90,9 +90,11 @@ func (c *Contract) CanSelectNullKeys() bool {
 	return c.RangePushdown == query.PushdownExact && !c.Capabilities.ConjunctionsOnly
 }
 
-// seeks reports whether the stream is read by ranges once its position has a key.
+// seeks reports whether the stream is read by ranges once its position has a key. That includes a stream of
+// ClassOrdered whose source has declared null_keys since the first page.
 func (c *Contract) seeks() bool {
-	return (c.Class == ClassSeekable || c.Class == ClassKeyset) && c.AllowsRanges()
+	hasGainedRanges := c.Class == ClassOrdered && c.HasKey && c.Ordering.Field == source.TimeField && !c.isSegmentImplied()
+	return (c.Class == ClassSeekable || c.Class == ClassKeyset || hasGainedRanges) && c.AllowsRanges()
 }
 
 // hasLiteral reports whether a range can start or end at key.

@@ -75,8 +75,13 @@ func (k *keyRange) hasCursor() bool { return k.reader.hint.cursor.Valid || k.rea
 func newRangeIterator(first *keyedProof, start Start) (*RangeIterator, error) {
 	contract := first.rules.Contract
 	first.clampKey()
+	if segment := first.rules.segment; first.tail == tailIsNext && (segment == segmentNone || segment == segmentLeading) {
+		first.tail = tailUnknown // The declaration has changed.
+	}
 	hint := decodeHint(contract, first, start)
-	if !first.liesIn(hint.from) {
+	// A page that was read without ranges may have left a cursor beyond the source's result cap.
+	prefersRange := hint.from == selection{} && first.key.HasValue() && !first.rules.hasFixedTies && first.canReopen()
+	if prefersRange || !first.liesIn(hint.from) {
 		first.resetSearch()
 		hint = getDefaultHint(first, start.RowCount)
 	}
@@ -219,11 +224,15 @@ func (r *RangeIterator) acceptRangeReply(due *keyRange, reply *Reply) {
 		return
 	}
 	due.byteCount += reply.ByteCount
-	before := due.getProof().keyedPosition
+	before, mayExceedLimit := due.getProof().keyedPosition, r.rules.mayExceedOffsetLimit(due.read, reply)
 	batch, err := due.reader.acceptReply(reply)
 	if err != nil {
 		r.endRangesAt(due)
-		due.err = err
+		// A new range starts at offset 0, and fails too if the source has another fault.
+		due.isAbandoned = mayExceedLimit && due.reader.hasNewRows && due.getProof().canReopen()
+		if !due.isAbandoned {
+			due.err = err
+		}
 		return
 	}
 	r.checkTiesAreStable(due, &before, batch)

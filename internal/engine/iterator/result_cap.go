@@ -114,6 +114,16 @@ func (c *Contract) liesBeyondEnd(read *Read, reply *Reply, earlier *Read) bool {
 		c.getRowIndex(read.Cursor) > c.getRowIndex(earlier.Cursor)
 }
 
+// mayExceedOffsetLimit reports whether reply is a failure with which an API may reject the offset of read.
+func (c *Contract) mayExceedOffsetLimit(read *Read, reply *Reply) bool {
+	if reply.Err == nil || !read.Cursor.Valid || !c.IsAddressable() {
+		return false
+	}
+	code := reply.Err.Code
+	return code == api.SourceInvalidResponse || code == api.SourceCursorLoop || code == api.SourceCursorExpired ||
+		reply.Err.IsInternalError
+}
+
 // cappedIterator runs a resultCapCheck before the last batch of an iterator that follows cursors.
 type cappedIterator struct {
 	Iterator
@@ -123,15 +133,17 @@ type cappedIterator struct {
 	last *Batch
 }
 
+const nullKeysAdvice = "set the null_keys that `fedsearch check` prints, so that it is read by ranges"
+
 func newCappedIterator(contract *Contract, checked Iterator) *cappedIterator {
 	return &cappedIterator{Iterator: checked, check: resultCapCheck{
 		prober: &prober{contract: contract}, comparesTies: contract.Capabilities.OrdersTiesByID,
-		advice: "set the null_keys that `fedsearch check` prints, so that a new search reads it by ranges",
+		advice: nullKeysAdvice,
 	}}
 }
 
 func (c *cappedIterator) PlanReads(demand Demand) []*Read {
-	if c.last != nil {
+	if c.check.read != nil {
 		return []*Read{c.check.read}
 	}
 	reads := c.Iterator.PlanReads(demand)
@@ -140,7 +152,7 @@ func (c *cappedIterator) PlanReads(demand Demand) []*Read {
 }
 
 func (c *cappedIterator) AcceptReply(reply *Reply) (*Batch, error) {
-	if c.last != nil {
+	if c.check.read != nil {
 		if err := c.check.acceptReply(reply); err != nil || c.check.read != nil {
 			return nil, err
 		}
@@ -148,8 +160,14 @@ func (c *cappedIterator) AcceptReply(reply *Reply) (*Batch, error) {
 		return c.last, nil
 	}
 	c.recordReply(reply)
+	mayExceedLimit := c.check.contract.mayExceedOffsetLimit(c.read, reply)
 	batch, err := c.Iterator.AcceptReply(reply)
-	if batch == nil || !batch.IsLast || c.check.lastRow.ID == "" {
+	if err != nil && mayExceedLimit {
+		advised := *toSourceError(err)
+		advised.Detail += "; if it has a result cap, " + nullKeysAdvice
+		return nil, &advised
+	}
+	if batch == nil || c.check.lastRow.ID == "" || !batch.IsLast && !c.repeatsRowAtEnd(batch) {
 		return batch, err
 	}
 	// The rows with a key may lie before all replies of this page.
@@ -159,6 +177,13 @@ func (c *cappedIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	c.last = batch
 	c.check.start()
 	return nil, nil
+}
+
+// repeatsRowAtEnd reports whether batch repeats a row after a reply has ended the result. Under a limit on offsets, the
+// last rows seem deleted in some replies and come again in others.
+func (c *cappedIterator) repeatsRowAtEnd(batch *Batch) bool {
+	return c.check.lastRead.Limit > 0 && c.check.contract.IsAddressable() &&
+		slices.ContainsFunc(batch.Matches, func(match Match) bool { return match.MayRepeat })
 }
 
 // recordReply keeps the last row with the greatest key so far, and the read that has ended the result.

@@ -61,6 +61,10 @@ func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 		return r.retry()
 	}
 	if read.isPipelined && hint.stage == stageNone { // That reply may be older than the hint.
+		if r.contract.CursorType == source.CursorOffset { // Deletions also explain it, so the next read starts earlier.
+			r.widenEarlyMargin()
+			r.recentMargin = min(hint.estimates.earlyMargin, r.getMaxLimit()/2)
+		}
 		return r.retry()
 	}
 	if hint.stage != stageNone || !r.contract.IsAddressable() || hint.index == 0 || r.attempts.searchCount > 0 {

@@ -9,7 +9,8 @@ the stream of matches and progress markers that they count.
 ## The decision
 
 `token/legacy` decodes a token once, keeps what proves its position, and drops the rest. A replay starts again, counted marks become marks of all
-rows, and a row list is dropped. The plan still holds what decides the rows and their order: the grammar, the turn rule of format 1, and the rules by
+rows. A row list was dropped at first, so a stored first page of `newest` showed other rows after arrivals. It is now transcoded, unless its
+previous page starts inside a run of ties, which the list holds as a difference from what only the old encoder can predict. The plan still holds what decides the rows and their order: the grammar, the turn rule of format 1, and the rules by
 which connectors derive keys. Those rules do not fold into one version number, because walks that passed through several releases combine them freely.
 
 ## Positions behind a gateway

@@ -199,9 +199,14 @@ func (c *codec) codeRequest(read *selection) {
 	if c.Reader != nil {
 		read.request = &iterator.Read{}
 	}
-	c.keys.CodeKey(&read.request.StartKey)
+	startKey := read.request.StartKey
+	if read.request.SelectsNullKeys {
+		startKey = iterator.LastKey
+	}
+	if c.keys.CodeKey(&startKey); c.Reader != nil {
+		read.request.StartKey, read.request.SelectsNullKeys = startKey, startKey == iterator.LastKey
+	}
 	c.keys.CodeKey(&read.request.EndKey)
-	c.CodeBool(&read.request.SelectsNullKeys)
 	if c.CodeBool(&read.request.Cursor.Valid); read.request.Cursor.Valid {
 		cursorpack.Code(c.Codec, &read.request.Cursor.Value)
 	}

@@ -189,7 +189,7 @@ func readStreams(streams iterator.BatchReader, list *List) ([][]*iterator.Match,
 func readStream(streams iterator.BatchReader, index int, reads *sourceReads) ([]*iterator.Match, error) {
 	var matches []*iterator.Match
 	matchCount := reads.countStreamMatches()
-	for range 2*reads.streamBatchCount + spareReplyCount {
+	for range 2*reads.streamBatchCount + spareReplyCount + merge.MaxSearchReplies {
 		batch, err := streams.ReadBatch(index)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,8 @@
 package bookmark
 
 import (
+	"bytes"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/internal/base/bitdiff"
@@ -14,6 +16,9 @@ const checksumWidth = 48
 // another release may predict otherwise.
 type Patch []byte
 
+// EmptyPatch accepts the prediction as it is.
+var EmptyPatch = Patch{0}
+
 func computeChecksum(payload token.Payload) uint64 { return xxh3.Hash(payload) >> (64 - checksumWidth) }
 
 // NewPatch returns the patch that turns predicted into actual.
@@ -26,6 +31,9 @@ func NewPatch(predicted, actual token.Payload) Patch {
 
 // Apply returns the actual payload, or ErrMismatch if predicted does not lead to it.
 func (p Patch) Apply(predicted token.Payload) (token.Payload, error) {
+	if bytes.Equal(p, EmptyPatch) {
+		return predicted, nil
+	}
 	reader := bitstream.NewReader(p)
 	checksum := reader.ReadBits(checksumWidth)
 	actual := bitdiff.Read(reader, predicted)

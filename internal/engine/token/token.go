@@ -91,7 +91,7 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	var opened *Token
 	switch {
 	case sealed.version < formatVersion:
-		opened, err = convert(sealed, directory)
+		opened, err = r.convertBookmark(sealed, directory)
 	case bytes.HasPrefix(sealed.payload, bookmarkPrefix):
 		opened, err = r.openBookmark(sealed.payload, directory)
 	default:

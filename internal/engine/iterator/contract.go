@@ -147,6 +147,11 @@ func newKeyedIterator(contract *Contract, start Start) (Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
+	if first.owesNullRows && contract.CanSelectNullKeys() {
+		ranged := *contract
+		ranged.Capabilities.ReadsSequentially, ranged.Capabilities.NullKeys = false, source.NullKeysLast
+		first.rules = newKeyedRules(&ranged, &first.keyedPosition)
+	}
 	if first.rules.segment != segmentUndeclared {
 		return newRangeIterator(first, start)
 	}

@@ -43,6 +43,9 @@ type streamState struct {
 	tail         tailState
 	// marksNullRows marks the rows of the trailing segment.
 	marksNullRows bool
+	// owesNullRows is true if the ranges of an earlier release have passed over the rows without a key, wherever they
+	// stand. Only the filter for those rows still reaches them, so the stream keeps it whatever the source declares.
+	owesNullRows bool
 	// isRangeLoose is true if a range returns too many rows before its start to be opened for each request.
 	isRangeLoose bool
 	// splitDebt is the number of requests that parallel ranges have cost beyond what their rows have earned.
@@ -201,12 +204,15 @@ func (p *keyedPosition) encode() string {
 
 func (p *keyedPosition) needsExtension() bool {
 	return p.lastID != "" || p.isRunChecked || p.maxRank != 0 || p.repeats != (tieRepeats{}) ||
-		p.marksNullRows || p.isRangeLoose || p.splitDebt > 0
+		p.marksNullRows || p.owesNullRows || p.isRangeLoose || p.splitDebt > 0
 }
 
 // codeExtension writes or reads all that follows the count of the ties.
 func (p *keyedPosition) codeExtension(codec *bitstream.Codec) {
-	codec.CodeBool(&p.marksNullRows)
+	if codec.CodeFlag(p.marksNullRows || p.owesNullRows) {
+		codec.CodeBool(&p.marksNullRows)
+		codec.CodeBool(&p.owesNullRows)
+	}
 	codec.CodeBool(&p.isRangeLoose)
 	codec.CodeCount(&p.splitDebt, maxSplitDebt)
 	if repeats := &p.repeats; codec.CodeFlag(*repeats != tieRepeats{}) {
@@ -332,6 +338,30 @@ type KeyedState struct {
 	// MarksNullRows marks the rows without a key that end the stream. HasNoTail is true if there are known to be none.
 	MarksNullRows, HasNoTail bool
 	IsRangeLoose             bool
+}
+
+// NullRowState says what a converted position knows about its rows without a key. Continuations store these values.
+type NullRowState uint8
+
+// The states.
+const (
+	NullRowsAsDeclared NullRowState = iota
+	// NullRowsPassed means that none of them ends the stream, and NullRowsOwed that none of them was in a range so far.
+	NullRowsPassed
+	NullRowsOwed
+)
+
+// WithNullRows returns c with state, if c has KindKeyed or only a key.
+func (c Continuation) WithNullRows(state NullRowState) Continuation {
+	decoded, err := decodeKeyedPosition(&c)
+	if err != nil || state == NullRowsAsDeclared {
+		return c
+	}
+	if decoded.tail, decoded.owesNullRows = tailAbsent, state == NullRowsOwed; decoded.owesNullRows {
+		decoded.tail = tailPresent
+	}
+	c.Position = decoded.encode()
+	return c
 }
 
 // NewContinuation returns the continuation of s, which has no Hint.

@@ -131,6 +131,8 @@ func (p *keyedProof) assignNullKeys(rows []ScannedRow, from selection) error {
 			return p.rules.newContradiction("a row has no readable " + p.rules.Ordering.Field)
 		case from.startKey.HasValue() && p.rules.RangePushdown == query.PushdownExact:
 			return p.rules.newContradiction("an exact range has a row without a readable " + p.rules.Ordering.Field)
+		case p.hasPassedByCursors() && slices.ContainsFunc(rows[index:], hasKey):
+			row.Key = previous
 		case segment == segmentTrailing,
 			segment == segmentUnknown && (previous != FirstKey || index == 0 && p.startsTail(rows)):
 			row.Key = LastKey
@@ -140,6 +142,12 @@ func (p *keyedProof) assignNullKeys(rows []ScannedRow, from selection) error {
 		previous = row.Key
 	}
 	return nil
+}
+
+// hasPassedByCursors reports whether cursors alone have led past every row with a key, and so past the rows among them.
+func (p *keyedProof) hasPassedByCursors() bool {
+	isUndeclared := p.rules.getNullSegment() == segmentUndeclared
+	return p.key == LastKey && p.tieCount > 0 && isUndeclared && (p.isRangeLoose || p.rules.Class == ClassOrdered)
 }
 
 // startsTail reports whether rows, which start without a key, belong to the end of a stream with segmentUnknown.

@@ -2,10 +2,13 @@ package legacy
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -22,9 +25,8 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 			planned.Method.Class = iterator.ClassKeyset
 		}
 		isGateway := w.isGateway(index, capabilities)
-		if isGateway { // The window has counted matches and progress markers, and now counts all rows.
-			planned.Window = min(cmp.Or(w.gatewaySettings[index].markerPageSize, maxWindow), maxWindow)
-			planned.WaitsForSlot = w.Plan.SlotBudget > 0
+		if isGateway {
+			w.adaptTurns(index)
 		}
 		if !state.HasRemainingRows() {
 			continue
@@ -32,6 +34,7 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 		// A walk that has turned around has left out the rows without a time that end both orders.
 		mayHaveSharedTail := capabilities != nil && capabilities.MaySortNullsLast && !capabilities.NullKeys.IsDeclared()
 		stored.marksInferredRows = stored.marksInferredRows || w.State.IsBackward && mayHaveSharedTail
+		stored.nullRows = stored.classifyNullRows(&planned.Method, capabilities)
 		if state.Spacing = stored.spacing; isGateway {
 			markerPageSize := w.gatewaySettings[index].markerPageSize
 			state.Continuation = stored.convertForGateway(&planned.Method, markerPageSize, state.StreamFormat)
@@ -39,6 +42,35 @@ func (w *Walk) ConvertPositions(findConnector func(name string) source.Connector
 			state.Continuation = stored.convert(&planned.Method)
 		}
 	}
+}
+
+// adaptTurns adapts the source at index to a gateway whose turns count all rows, and no longer the matches and the
+// progress markers. The two are the same unless it filters, and the walk then keeps its order.
+func (w *Walk) adaptTurns(index int) {
+	// A keyed continuation of a gateway takes more space than the count and the anchor that the plan has reserved.
+	const maxSourceBytes, maxSafeBytes = 24, 2500
+	planned := &w.Plan.Sources[index]
+	isInexact := func(field query.Field) bool { return field.Pushdown != query.PushdownExact }
+	mayFilter := slices.ContainsFunc(planned.Schema, isInexact)
+	if mayFilter || w.Plan.Order != api.OrderInterleave {
+		planned.Window = min(cmp.Or(w.gatewaySettings[index].markerPageSize, maxWindow), maxWindow)
+	}
+	isFull := w.fixedBytes+maxSourceBytes*len(w.Plan.Sources) > maxSafeBytes
+	planned.WaitsForSlot = w.Plan.SlotBudget > 0 && (mayFilter || isFull)
+}
+
+// classifyNullRows returns what p has inferred, if that contradicts the default of a source with exact ranges: its rows
+// without a time come first in "oldest" and last in "newest". capabilities may be nil.
+func (p *position) classifyNullRows(method *iterator.Method, capabilities *source.Capabilities) iterator.NullRowState {
+	switch isDescending := method.Ordering.IsDescending; {
+	case method.Class != iterator.ClassSeekable || method.Ordering.Field != source.TimeField || p.isRangeLoose:
+	case capabilities == nil || capabilities.MaySortNullsLast || capabilities.ReversesTies:
+	case isDescending && p.tail == tailAbsent:
+		return iterator.NullRowsPassed
+	case !isDescending && p.tail == tailPresent:
+		return iterator.NullRowsOwed
+	}
+	return iterator.NullRowsAsDeclared
 }
 
 // gatewayCursorFormat is the source.Capabilities.CursorFormat of every gateway. maxWindow bounded the rows of a turn,
@@ -66,7 +98,7 @@ func (p *position) convert(method *iterator.Method) iterator.Continuation {
 	switch {
 	case method.HasKey:
 		p.normalizeKey(method)
-		return p.convertKeyed()
+		return p.convertKeyed().WithNullRows(p.nullRows)
 	case method.Class == iterator.ClassKeyset:
 		return p.convertKeyset()
 	}

@@ -34,27 +34,42 @@ type GatewayStart struct {
 // ConvertGatewayPosition converts a continuation of iterator.KindGatewayCursor. If that has no cursor, it reads the
 // consumed rows again. Its error is a *source.Error, or that of a read.
 func ConvertGatewayPosition(stored iterator.Continuation, upstream *Upstream) (GatewayStart, error) {
-	errChanged := source.Errorf(api.SourceReconfigured,
-		"the cursor is malformed, or the source's type, cursor settings or pushdown changed since it was issued")
 	decoded, isValid := decodeGatewayPosition(stored)
 	if !isValid {
-		return GatewayStart{}, errChanged
+		return GatewayStart{}, newCursorError()
 	}
-	if start, isFound := upstream.convertCursor(&decoded); isFound {
-		return upstream.recountRows(start, &decoded)
+	start, err := upstream.findStart(decoded)
+	switch {
+	case !decoded.contradictsNullKeys:
+	case start.Method.Ordering.IsDescending:
+		start.Continuation = start.Continuation.WithNullRows(iterator.NullRowsPassed)
+	default:
+		start.Continuation = start.Continuation.WithNullRows(iterator.NullRowsOwed)
 	}
-	if upstream.isGateway() {
+	return start, err
+}
+
+func newCursorError() error {
+	return source.Errorf(api.SourceReconfigured,
+		"the cursor is malformed, or the source's type, cursor settings or pushdown changed since it was issued")
+}
+
+func (u *Upstream) findStart(decoded gatewayPosition) (GatewayStart, error) {
+	if start, isFound := u.convertCursor(&decoded); isFound {
+		return u.recountRows(start, &decoded)
+	}
+	if u.isGateway() {
 		decoded.cursor, decoded.hasStreamFormat = nil, false
-		return GatewayStart{Method: upstream.selectMethod(upstream.Planned), Continuation: decoded.encode()}, nil
+		return GatewayStart{Method: u.selectMethod(u.Planned), Continuation: decoded.encode()}, nil
 	}
-	start, isFound, err := upstream.search(&decoded)
+	start, isFound, err := u.search(&decoded)
 	switch {
 	case isFound || err != nil:
 		return start, err
 	case len(decoded.cursor) > 0:
-		return GatewayStart{}, errChanged
+		return GatewayStart{}, newCursorError()
 	}
-	return upstream.restart(&decoded)
+	return u.restart(&decoded)
 }
 
 func (u *Upstream) isGateway() bool {
@@ -155,8 +170,11 @@ func (u *Upstream) convertCursorPosition(start *GatewayStart, decoded *position,
 // keyset cursors, and later ones went on from zero.
 func (u *Upstream) recountRows(converted GatewayStart, stored *gatewayPosition) (GatewayStart, error) {
 	definition := u.Define(converted.Method, converted.IsGuarded)
-	hasOwnCursors := definition.HasStableCursors() && definition.Class != iterator.ClassKeyset
-	if !definition.KeepsSourceOrder || !hasOwnCursors || definition.HasKey || converted.IsAtEnd || u.isGateway() {
+	needsCount := definition.KeepsSourceOrder && definition.HasStableCursors() && !definition.HasKey
+	if definition.Class == iterator.ClassKeyset { // None was counted. Only its first turns can cost a source its cursor.
+		needsCount = definition.IsFiltered && stored.tieCount <= maxMarkerWindow && !stored.hasKey
+	}
+	if !needsCount || converted.IsAtEnd || u.isGateway() {
 		return converted, nil
 	}
 	recounted := converted

@@ -24,6 +24,8 @@ type gatewayPosition struct {
 	// hasStreamFormat is true if the token's stream format is that of the earlier gateway. A token that had none gets
 	// one as soon as a page reads the source, even if the page consumes no row.
 	hasStreamFormat bool
+	// contradictsNullKeys stands for the iterator.NullRowState that is possible in the order of the stream.
+	contradictsNullKeys bool
 
 	// The other fields are the Hint. Each may be zero.
 	markerPageSize int
@@ -38,6 +40,7 @@ const (
 	shortAnchorFlag  = 0x10
 	orderedTiesFlag  = 0x20
 	streamFormatFlag = 0x40
+	nullKeysFlag     = 0x80
 	maxAnchorBytes   = 4
 	digestBytes      = digestWidth / 8
 )
@@ -56,11 +59,12 @@ func (p *position) convertForGateway(
 	converted := gatewayPosition{
 		hasKey: method.HasKey, key: p.key, tieCount: p.tieCount, anchor: p.anchor, markerPageSize: markerPageSize,
 		hasOrderedTies: method.HasKey && p.brokenTrends&idTrends != idTrends, hasStreamFormat: format != 0,
+		contradictsNullKeys: p.nullRows != iterator.NullRowsAsDeclared,
 	}
 	converted.cursor, _ = base64.RawURLEncoding.DecodeString(p.getDirectCursor())
 	switch {
 	case p.tieCount == 0 && !isMarked: // A cursor would only have passed rows that do not match.
-		return iterator.Continuation{Key: p.key}
+		return iterator.Continuation{Key: p.key}.WithNullRows(p.nullRows)
 	case p.tieCount > 1 && len(converted.cursor) == 0:
 		converted.tieDigest = p.tieDigest
 	}
@@ -78,6 +82,9 @@ func (g *gatewayPosition) encode() iterator.Continuation {
 	}
 	if g.hasStreamFormat {
 		header |= streamFormatFlag
+	}
+	if g.contradictsNullKeys {
+		header |= nullKeysFlag
 	}
 	if anchorWidth == 12 {
 		header, anchorBytes = header|shortAnchorFlag, 2
@@ -112,6 +119,7 @@ func decodeGatewayPosition(stored iterator.Continuation) (decoded gatewayPositio
 	}
 	decoded = gatewayPosition{hasKey: header&hasKeyFlag != 0, key: stored.Key, tieCount: int64(tieCount)}
 	decoded.hasOrderedTies, decoded.hasStreamFormat = header&orderedTiesFlag != 0, header&streamFormatFlag != 0
+	decoded.contradictsNullKeys = header&nullKeysFlag != 0
 	decoded.anchor = signature{bits: decodeLittleEndian(rest[width:]), nibbles: 1<<(2*len(rest[width:])) - 1}
 	if header&shortAnchorFlag != 0 {
 		decoded.anchor.nibbles &= 0x7

@@ -185,7 +185,7 @@ func FuzzReadPosition(f *testing.F) {
 			return
 		}
 		decoded.convert(&method).Shorten(iterator.DetailHinted)
-		if converted := decoded.convertForGateway(&method, 100, 0); converted.Position != "" {
+		if converted := decoded.convertForGateway(&method, 100, 0); converted.GetKind() == iterator.KindGatewayCursor {
 			_, isValid := decodeGatewayPosition(converted.Shorten(iterator.DetailMinimal))
 			require.True(t, isValid)
 		}

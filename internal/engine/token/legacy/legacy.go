@@ -29,6 +29,8 @@ type Walk struct {
 	Names          []byte
 	HasHashedNames bool
 
+	// fixedBytes is the size of the plan and the names.
+	fixedBytes int
 	// positions and gatewaySettings are parallel to the sources.
 	positions       []position
 	gatewaySettings []gatewaySettings
@@ -47,6 +49,7 @@ func Decode(version byte, payload []byte, decompress func([]byte) (string, error
 	walk := &Walk{}
 	encodedPlan, payload := cutSection(payload)
 	walk.Names, payload = cutSection(payload)
+	walk.fixedBytes = len(encodedPlan) + len(walk.Names)
 	planText, err := decompress(encodedPlan)
 	if err != nil {
 		return nil, err

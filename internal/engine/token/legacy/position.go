@@ -23,6 +23,8 @@ type position struct {
 	// brokenTrends holds the orders that some ties have not kept.
 	brokenTrends uint8
 	tail         tailState
+	// nullRows is what a conversion keeps of tail.
+	nullRows iterator.NullRowState
 	// marksInferredRows is true once the keys that were inferred for the rows without one may have changed.
 	marksInferredRows bool
 	repeats           repeats

@@ -1,7 +1,7 @@
 # The interfaces of the iterators and of the site request
 
-**Status:** the types are fixed in `engine/iterator` and `engine/site`. `KeysetIterator` and the wire codec exist and are tested. No request runs on
-them yet, so this entry has no latency or CPU figure.
+**Status:** this entry describes the interfaces as they were fixed before the work began. Every request now runs on them, and `Start` and `Continuation` have
+changed since; `engine/iterator` has the present types. [The horizon](horizon.md) has the figures of the forecast.
 
 ## The problem
 

@@ -46,6 +46,23 @@ federations. It counts the pages on which any site gets a second request, and th
 
 `TestPageTakesOneRequestToEachSite` requires one request for first pages, next pages and bookmarks at two uneven sites, in every order and for scans.
 
+## Latency and CPU
+
+These are the medians of three runs on 32 cores, of `fedsearch workload run workloads/sites.yaml --seed 101`, which has 60 sources at 10 sites. `--binary` selects the earlier
+build, and `--set federation.sites.count=0` reads the sources directly. The floor is one round trip and the service time of the sources.
+
+| Reader | p99 of a resume over its floor: interleave, newest, oldest | The same for a first page | Source requests a page | CPU a page, nodes and gateways |
+| --- | --- | --- | --- | --- |
+| gateways of `ee9c3372` | 1.35, 8.10, 3.06 | 3.20, 7.63, 13.28 | 8.4 | 13.8 ms |
+| direct | 1.76, 1.53, 1.53 | 1.69, 2.82, 2.99 | 6.3 | 3.7 ms |
+| site requests | 1.35, 1.21, 1.29 | 1.40, 1.38, 1.35 | 7.7 | 14.6 ms |
+
+Without the spare fifth of a page, the interleave had 1.80. Seed 102 gives 1.28, 1.67 and 1.35. The target of 1.15 is missed. The gateways take about 70% of the CPU. Their
+profile is flat but for compression, which is a fifth to a quarter of it.
+
+`workloads/site-replicas.yaml --timeline` served every page. In the second in which a replica was killed, the p99 was 1.3 times the floor (1.1 to 1.4). In the
+second in which one froze, it was 4.9 times (3.1 to 6.1), against a target of 3.5.
+
 ## Options that lost
 
 | Option | Why not |
@@ -59,4 +76,5 @@ federations. It counts the pages on which any site gets a second request, and th
 
 - The first page of a scan over many small sites often takes a second round trip, since no site knows the density at the others.
 - A source's own count is still one request for each source, which a count sends only for a source with more than one reply of rows.
+- The pages that meet a replica in the moment of its freeze can take more than the 200 ms or 500 ms of its detection explain. The cause is not known.
 - Replicas do not share `limits`, and a reply has no redundancy against packet loss.

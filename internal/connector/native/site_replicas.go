@@ -45,11 +45,13 @@ func (c *siteClient) openAnyReply(ctx context.Context, first *replica, header ht
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-late.C:
-			if c.hasOtherReplica(first) {
-				first.recordFailure()
-				pendingCount++
-				go send(c.selectReplica(first))
+			if !c.hasOtherReplica(first) {
+				late.Reset(replicaLateness)
+				continue
 			}
+			first.recordFailure()
+			pendingCount++
+			go send(c.selectReplica(first))
 		case result := <-results:
 			if pendingCount--; result.err == nil || pendingCount == 0 {
 				return result.reply, result.err

@@ -75,6 +75,7 @@ func (s *sourceFetcher) prepareSiteRead(
 	ctx context.Context, dispatcher *site.Dispatcher, options site.ReaderOptions, demand iterator.Demand,
 ) fetchFunc {
 	options.Account, options.Policy = siteAccount{s.memory}, s.Policy
+	options.Profile = profile.FromContext(ctx)
 	reader := dispatcher.NewReader(options)
 	reader.Prepare(demand, scheduler.ClassPage)
 	return func() (matches []*iterator.Match, _ error) {

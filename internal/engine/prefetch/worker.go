@@ -82,6 +82,7 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 	case site.FindMember(opened.Definition.Connector) != nil:
 		created.remote = prefetcher.dispatcher.NewReader(site.ReaderOptions{
 			Definition: opened.Definition, Start: opened.Start, Account: created, Policy: opened.Policy, HasTimedOut: opened.HasTimedOut,
+			Profile: profile.FromContext(created.newSourceContext()),
 		})
 		created.stream = created.remote
 	default:
@@ -197,12 +198,17 @@ func (w *worker) run(demand iterator.Demand) {
 	}
 }
 
+// newSourceContext returns the context whose work the page's profile records for this source.
+func (w *worker) newSourceContext() context.Context {
+	if names := w.prefetcher.options.SourceNames; names != nil {
+		return profile.WithSource(w.prefetcher.ctx, names[w.index])
+	}
+	return w.prefetcher.ctx
+}
+
 func (w *worker) readBatch(demand iterator.Demand) (batch *iterator.Batch, err error) {
 	defer stream.RecoverPanic(&err)
-	ctx := w.prefetcher.ctx
-	if names := w.prefetcher.options.SourceNames; names != nil {
-		ctx = profile.WithSource(ctx, names[w.index])
-	}
+	ctx := w.newSourceContext()
 	batch, err = w.stream.Next(ctx, demand)
 	if batch != nil {
 		profile.FromContext(ctx).AddRows(batch.RowCount)

@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -43,6 +44,16 @@ type openStream struct {
 	// reader is nil once the stream has ended.
 	reader   *Reader
 	hasBatch bool
+	span     profile.Span
+	// work is zero until the gateway has ended the stream.
+	work profile.Totals
+}
+
+// endSpan records the work at the site as one round trip, since the others take place on a local network.
+func (s *openStream) endSpan() {
+	work := s.work
+	work.RequestCount, work.RoundTripCount, work.ByteCount = max(work.RequestCount, 1), 1, max(work.ByteCount, 0)
+	s.span.EndSequence(work)
 }
 
 // serveReaders sends the demands of readers, which belong to one site, until each has ended or failed.
@@ -50,7 +61,7 @@ func serveReaders(ctx context.Context, template Request, readers []*Reader) {
 	for retryCount := 0; len(readers) > 0; retryCount++ {
 		x := &exchange{request: template, canRetry: retryCount < maxRetryCount, openCount: len(readers)}
 		for _, reader := range readers {
-			x.streams = append(x.streams, openStream{reader: reader})
+			x.streams = append(x.streams, openStream{reader: reader, span: reader.options.Profile.StartRequest()})
 		}
 		err := x.execute(ctx, readers[0].member)
 		for index := range x.streams {
@@ -87,6 +98,9 @@ func (x *exchange) acceptFrame(frame *Frame) error {
 	if open.reader == nil {
 		return nil
 	}
+	if frame.End != nil {
+		open.work = frame.End.Work
+	}
 	var err error
 	if frame.Batch != nil {
 		if !open.hasBatch {
@@ -119,6 +133,7 @@ func (x *exchange) finishStream(ctx context.Context, index int, err error) {
 		return
 	}
 	x.streams[index].reader = nil
+	x.streams[index].endSpan()
 	x.openCount--
 	failure, isFailure := errors.AsType[*source.Error](err)
 	switch {

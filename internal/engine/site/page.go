@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -98,6 +99,7 @@ func openPageReader(ctx context.Context, connector source.Connector, request *so
 	bare := new(*FindMember(connector))
 	bare.Overlay = nil
 	return NewDispatcher(ctx, Options{}).newMemberReader(bare, ReaderOptions{
+		Profile:    profile.FromContext(ctx),
 		Definition: definition, Start: iterator.Start{Continuation: cursor.Continuation}, Locators: request.Locators,
 		Account: pageAccount{request.Memory},
 	})

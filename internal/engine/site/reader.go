@@ -8,6 +8,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -36,6 +37,8 @@ type ReaderOptions struct {
 	Definition *stream.Definition
 	Start      iterator.Start
 	Account    Account
+	// Profile, if set, records each request.
+	Profile *profile.Source
 	// Policy, if set, receives the latency of each request.
 	Policy      *scheduler.Policy
 	Class       scheduler.Class

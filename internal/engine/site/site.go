@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -138,6 +139,8 @@ type Frame struct {
 type StreamEnd struct {
 	// Failure, if set, is why the demand was not served. The earlier batches stay valid.
 	Failure *Failure
+	// Work is that of the gateway at the source, for the profile of the page.
+	Work profile.Totals
 }
 
 // Failure is a source.Error on the wire.

@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -146,10 +147,10 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 		if current.upstream != nil {
 			current.policy, current.rowCost = current.upstream.policy, current.upstream.capabilities.RowCost
 		}
-		current.ctx, current.demand = r.ctx, asked.Demand
+		current.ctx, current.demand = profile.NewContext(r.ctx, &current.work), asked.Demand
 		if request.Timeout > 0 && request.Timeout < settings.SourceTimeout {
 			current.progress = &progress{}
-			current.ctx, current.cancel = context.WithCancelCause(r.ctx)
+			current.ctx, current.cancel = context.WithCancelCause(current.ctx)
 		}
 	}
 	r.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -45,6 +46,7 @@ type siteStream struct {
 	isFormatChecked bool
 
 	reader site.BatchSource
+	work   profile.Source
 	demand iterator.Demand
 	sent   iterator.Progress
 	// matchKeys, spacing and rowCost serve the goal.
@@ -67,7 +69,7 @@ func (s *siteStream) serve() {
 
 // finish sends the End of the stream unless its last batch has, and counts the stream.
 func (s *siteStream) finish(err error) {
-	code, end := "ok", &site.StreamEnd{}
+	code, end := "ok", &site.StreamEnd{Work: s.work.GetTotals()}
 	if err != nil && s.reply.ctx.Err() != nil {
 		code = "canceled"
 	} else if err != nil {
@@ -125,7 +127,7 @@ func (s *siteStream) openReader() (err error) {
 		s.definition.MaxContinuationBytes = s.asked.MaxContinuationBytes
 		s.reader = s.reply.relay.NewReader(site.ReaderOptions{
 			Definition: s.definition, Start: s.start, Account: &s.transport, Policy: s.policy, Class: s.asked.Class,
-			HasTimedOut: s.asked.HasTimedOut, Locators: s.asked.Locators, Overlays: s.asked.Overlays,
+			HasTimedOut: s.asked.HasTimedOut, Locators: s.asked.Locators, Overlays: s.asked.Overlays, Profile: &s.work,
 		})
 	case len(s.asked.Locators) > 0:
 		s.reader = &locatorReader{definition: s.definition, transport: &s.transport, locators: s.asked.Locators}
@@ -189,7 +191,7 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	}
 	s.countBatch(batch)
 	if s.hasReachedLimit() || s.sent.CountMissingRows(&s.demand) == 0 && !s.mayExtend() {
-		frame.End, s.hasEnded = &site.StreamEnd{}, true
+		frame.End, s.hasEnded = &site.StreamEnd{Work: s.work.GetTotals()}, true
 	}
 	return s.reply.writeFrame(frame)
 }

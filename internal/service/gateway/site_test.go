@@ -25,6 +25,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
@@ -289,4 +290,27 @@ func TestFrozenReplicaIsAvoidedWithoutHedges(t *testing.T) {
 		}
 	}))
 	assert.Equal(t, expected, newWalk(node, "*", api.OrderNewest, 20).readRows(t, math.MaxInt))
+}
+
+func TestProfileHoldsTheWorkAtASite(t *testing.T) {
+	t.Parallel()
+	simulator, entry := serveSimulator(t, federation.Settings{"row_count": 3000, "service_time": "20ms"})
+	node := newEngine(t, startSite(t, 1, entry).entries...)
+	request := api.SearchRequest{Query: "zebra"}
+	for _, name := range []string{"first page", "bookmark"} {
+		earlierCount := simulator.GetCounters().Requests
+		ctx, recorder := profile.StartPage(t.Context())
+		page, err := node.Search(ctx, engine.Caller{}, &request)
+		require.NoError(t, err)
+		request = api.SearchRequest{PageToken: page.PageToken}
+		page.Release()
+		described := recorder.BuildProfile()
+		require.Len(t, described.Sources, 1, name)
+		work := described.Sources[0]
+		assert.EqualValues(t, simulator.GetCounters().Requests-earlierCount, work.Requests, name)
+		assert.EqualValues(t, 1, work.RoundTrips, name)
+		assert.Positive(t, work.Bytes, name)
+		assert.GreaterOrEqual(t, work.WaitMS, 20.0, name)
+		assert.GreaterOrEqual(t, work.EndMS, work.WaitMS, name)
+	}
 }

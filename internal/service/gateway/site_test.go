@@ -307,7 +307,7 @@ func TestProfileHoldsTheWorkAtASite(t *testing.T) {
 		described := recorder.BuildProfile()
 		require.Len(t, described.Sources, 1, name)
 		work := described.Sources[0]
-		assert.EqualValues(t, simulator.GetCounters().Requests-earlierCount, work.Requests, name)
+		assert.Equal(t, simulator.GetCounters().Requests-earlierCount, work.Requests, name)
 		assert.EqualValues(t, 1, work.RoundTrips, name)
 		assert.Positive(t, work.Bytes, name)
 		assert.GreaterOrEqual(t, work.WaitMS, 20.0, name)

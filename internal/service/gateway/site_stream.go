@@ -152,7 +152,7 @@ func (s *siteStream) serveDemand(ctx context.Context) error {
 		if batch == nil { // Only a gateway behind this one ends a request before it has served the demand.
 			return nil
 		}
-		if err := s.checkStreamFormat(true); err != nil {
+		if err := s.checkStreamFormat(batch.RowCount > 0); err != nil {
 			return err
 		}
 		if err := s.sendBatch(batch); err != nil {

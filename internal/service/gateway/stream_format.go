@@ -100,14 +100,16 @@ func hashDescription(description []byte) source.StreamFormat {
 }
 
 // checkStreamFormat returns an error unless the replies so far have the pinned format, and pins theirs if there is none.
-// hasReply is false if the source has not answered.
-func (s *siteStream) checkStreamFormat(hasReply bool) error {
+// Unless isRequired, it defers both until the source has reported its format: a batch without rows may follow no read, or only
+// one in the opposite order, which reports none.
+func (s *siteStream) checkStreamFormat(isRequired bool) error {
 	var inner source.StreamFormat
 	if s.definition.FormatPin != nil {
 		inner = s.definition.FormatPin.Load()
 	}
-	lacksInner := s.format&innerFormatFlag != 0 && inner == 0
-	if s.isFormatChecked || lacksInner && (!hasReply || s.upstream.capabilities.MayOmitStreamFormat) {
+	mayOmitInner := s.upstream.capabilities.MayOmitStreamFormat
+	lacksInner := inner == 0 && (s.format&innerFormatFlag != 0 || s.format == 0 && !mayOmitInner)
+	if s.isFormatChecked || lacksInner && (!isRequired || mayOmitInner) {
 		return nil
 	}
 	actual := s.computeStreamFormat(inner)

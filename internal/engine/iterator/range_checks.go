@@ -48,8 +48,10 @@ func (r *RangeIterator) probeTail() {
 // probeTailEarly runs that probe beside a range, which saves a round trip at the end of the stream. The position stores
 // the result, so a source that declares a trailing segment is asked only at that end: it may have gained a row by then.
 func (r *RangeIterator) probeTailEarly() {
-	isUsuallyEmpty := r.rules.isSegmentImplied() || r.rules.Capabilities.SuppliesSortKeys()
-	if isUsuallyEmpty && r.checks.canStoreTail && r.ranges[0].reader.hint.from.startKey.HasValue() && r.canProbeTail() {
+	// A source that supplies its sort keys often has such rows. A probe after the last range would not reach the
+	// checkpoints of that range, so the next page would repeat it.
+	isProbedEarly := r.rules.Capabilities.SuppliesSortKeys() || r.rules.isSegmentImplied() && r.checks.canStoreTail
+	if isProbedEarly && r.ranges[0].reader.hint.from.startKey.HasValue() && r.canProbeTail() {
 		r.probeTail()
 	}
 }

@@ -62,6 +62,12 @@ func (w *sampledWalk) formatName() string {
 	return fmt.Sprintf("%.80s,%s,%s", strings.Join(w.Sources, "+"), w.Order, w.Query)
 }
 
+// isUnfiltered reports whether every source of w is known to apply the query itself.
+func (w *sampledWalk) isUnfiltered() bool {
+	return w.Query == "*" || w.Query == "custodian:carol" && len(w.Sources) > 0 && len(w.Sources) <= 3 &&
+		!slices.Contains(w.Sources, "seekable-coarse")
+}
+
 // tokenSample is a token whose page starts at the row RowIndex of its walk.
 type tokenSample struct {
 	Kind     string `yaml:"kind"`
@@ -231,7 +237,7 @@ func (w *sampledWalk) checkToken(t *testing.T, node sampledNode, sample tokenSam
 		return err
 	}
 	preceding, expected := w.Rows[:sample.RowIndex*fingerprintLength], w.Rows[sample.RowIndex*fingerprintLength:]
-	if node.hasNewGateway && w.Order == api.OrderInterleave {
+	if node.hasNewGateway && w.Order == api.OrderInterleave && !w.isUnfiltered() {
 		return checkReorderedRows(t, node.url, sample, expected, actual, minRowCount)
 	}
 	if err := compareRows(expected, actual, len(actual)/fingerprintLength >= minRowCount); err != nil || !sample.HasPrevious {

@@ -29,7 +29,7 @@ What failed on the way, each found by a stored or a drawn sample:
   A stream format now selects the one interval, but only if the earlier gateway wrote it: a page that reads a source without consuming a row gives the token a new one.
 - **Comparing the count where a walk has turned around.** It is only a lower bound there. Ordered ties are found by their anchor.
 - **Opening turns for deferred sources.** A count and an anchor take 2 bytes beside the count, and the gateway's new continuation can take 16. 3 of 59 full
-  tokens then exceeded 4 KB. Such a source now waits for its slot, which the changed turns of a gateway allow.
+  tokens then exceeded 4 KB. Such a source now waits for its slot if the token is full or the gateway may filter. A gateway that does not filter has no markers, so its turns stay as they were.
 - **Trusting the count in a cursor of format 1.** That release did not count the rows of a source with its own keyset cursors. They are counted again.
 
 ## Rows without a time
@@ -38,14 +38,17 @@ The old reader probed whether such rows end a stream, and if so delivered them a
 where they stand, which changed the order of the stored `newest` samples with such a source. A flag in converted plans restored it, and then became the rule of
 the merge for every walk: a row without a time that follows one with a time ends the order.
 
+Dropping all that a position had inferred was wrong too, as a second set of stored tokens showed. A source with exact ranges now implies that such rows come last
+in `newest`. Where they had led it, they came again unmarked. Where ranges had passed over them in `oldest`, `read_mode: sequential` lost them. A position now
+keeps those two facts.
+
 Previous could be kept for a converted walk over an undeclared source, by reading it from the start. It is refused instead, since rows that end both orders
 would appear before the first page. A stored previous-page token still opens.
 
 ## Evidence
 
 Besides the stored samples, the five released binaries drew 4,038 walks over changing sources, half of them through a gateway, and each was continued with three
-configurations. None lost a row. One of format 1 showed that a moved anchor was accepted as the first row, which the reader now rejects. Two previous-page
-tokens repeat the leading rows without a time unmarked, if `read_mode: sequential` is added before they are opened.
+configurations. None lost a row. One of format 1 showed that a moved anchor was accepted as the first row, which the reader now rejects.
 A further 203 tokens that were as full as their release accepts, and 198 checkpoints of counts, continued correctly.
 
 ## Limits

@@ -42,6 +42,9 @@ func (w *Walk) learnSiteFilter(index int, batch *iterator.Batch) {
 }
 
 func (w *Walk) setFiltered(index int, isFiltered bool) {
+	if w.storedPlan.Sources[index].KeepsFilteredTurns {
+		return
+	}
 	if w.plan == w.storedPlan {
 		w.plan = new(*w.storedPlan)
 		w.plan.Sources = slices.Clone(w.plan.Sources)

@@ -38,6 +38,8 @@ type Source struct {
 	IsSparse, IsPrefiltered bool
 	// IsEmpty is true if the query is false for every row, as when it requires a field that the source lacks.
 	IsEmpty bool
+	// KeepsFilteredTurns keeps IsFiltered for a source behind a gateway that does not filter, as a converted walk needs.
+	KeepsFilteredTurns bool
 	// WaitsForSlot gives the source no turn without a slot, since its continuations may not fit without one.
 	WaitsForSlot bool
 	// CanExpire is true if a stored cursor may have to be sought again.

@@ -54,6 +54,8 @@ func (w *Walk) adaptTurns(index int) {
 	mayFilter := slices.ContainsFunc(planned.Schema, isInexact)
 	if mayFilter || w.Plan.Order != api.OrderInterleave {
 		planned.Window = min(cmp.Or(w.gatewaySettings[index].markerPageSize, maxWindow), maxWindow)
+	} else {
+		planned.KeepsFilteredTurns = true
 	}
 	isFull := w.fixedBytes+maxSourceBytes*len(w.Plan.Sources) > maxSafeBytes
 	planned.WaitsForSlot = w.Plan.SlotBudget > 0 && (mayFilter || isFull)

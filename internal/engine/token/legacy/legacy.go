@@ -36,8 +36,8 @@ type Walk struct {
 	gatewaySettings []gatewaySettings
 }
 
-// Decode decodes the decrypted payload of a token of format version. It drops the row list of a bookmark, which is only
-// a hint. decompress inflates the section of the plan.
+// Decode decodes the decrypted payload of a token of format version. Of a bookmark it decodes the start, and leaves the
+// row list to ConvertRowList. decompress inflates the section of the plan.
 func Decode(version byte, payload []byte, decompress func([]byte) (string, error)) (*Walk, error) {
 	if version == 0 || version > maxVersion {
 		return nil, fmt.Errorf("no release has issued format %d", version)

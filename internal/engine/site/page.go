@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"slices"
@@ -56,6 +57,11 @@ func FetchPage(
 			return source.NewCursor(string(cursor.encode())), err
 		}
 		cursor.StreamFormat = reader.options.Definition.FormatPin.Load()
+		if len(request.Locators) == 0 { // Rows that are fetched by locator belong to no stream.
+			if err := request.ReportStreamFormat(cursor.StreamFormat); err != nil {
+				return source.Cursor{}, err
+			}
+		}
 		for index := range batch.Matches {
 			if rowCount++; rowCount > limit {
 				return source.NewCursor(string(cursor.encode())), nil
@@ -95,7 +101,7 @@ func openPageReader(ctx context.Context, connector source.Connector, request *so
 	index := slices.IndexFunc(methods, func(method iterator.Method) bool { return method.Order == request.Order })
 	definition.Method = methods[max(index, 0)]
 	definition.Capabilities.ReadsSequentially = request.ReadsSequentially
-	definition.FormatPin.Store(cursor.StreamFormat)
+	definition.FormatPin.Store(cmp.Or(cursor.StreamFormat, request.StreamFormat))
 	bare := new(*FindMember(connector))
 	bare.Overlay = nil
 	return NewDispatcher(ctx, Options{}).newMemberReader(bare, ReaderOptions{

@@ -76,16 +76,21 @@ func TestOppositeShiftsBetweenShortRepliesHideNoRow(t *testing.T) {
 	}
 }
 
-func TestShiftThatRecursForEachReadOfOneRowHidesNoRow(t *testing.T) {
-	knownbug.Run(t, "is lost", func(t *testing.T) {
-		for firstRequest := 1; firstRequest <= 20; firstRequest++ {
-			var requestNumbers []int
-			for index := range 9 {
-				requestNumbers = append(requestNumbers, firstRequest+index)
-			}
-			requireRowsAcrossShifts(t, newShortReplySource(source.CursorOffset, shortenToOneRow), 50, requestNumbers)
+func requireRowsAcrossConsecutiveShifts(t *testing.T, shiftCount int) {
+	t.Helper()
+	for firstRequest := 1; firstRequest <= 20; firstRequest++ {
+		var requestNumbers []int
+		for index := range shiftCount {
+			requestNumbers = append(requestNumbers, firstRequest+index)
 		}
-	})
+		requireRowsAcrossShifts(t, newShortReplySource(source.CursorOffset, shortenToOneRow), 50, requestNumbers)
+	}
+}
+
+func TestNineConsecutiveShiftsHideNoRow(t *testing.T) { requireRowsAcrossConsecutiveShifts(t, 9) }
+
+func TestShiftThatRecursForEachReadOfOneRowHidesNoRow(t *testing.T) {
+	knownbug.Run(t, "is lost", func(t *testing.T) { requireRowsAcrossConsecutiveShifts(t, 11) })
 }
 
 // An insertion marks the ties up to the anchor 30. That is absent while 40 and 50 come, and its return makes all ties come again.

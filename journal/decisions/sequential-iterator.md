@@ -12,7 +12,7 @@ unordered source after any change, by marking up to 1,000 rows, or all remaining
   keys with rows that lack one, and for an anchor, with or without ordered ids.
 - An anchor is accepted in four cases, which `anchor_locate.go` lists. Any other change beside it fails the page with `source_changed`. After a restart the
   ledger drops the repeats, so the marks that the old reader guessed are no longer needed.
-- Changes between requests can imitate any loop. A source is refused with `cursor_loop` only if three further reads with fresh cursors lead back too.
+- Changes between requests can imitate any loop. A source is refused with `cursor_loop` only if four further reads with fresh cursors lead back too.
 - The rows without a time of an undeclared source keep their index in the position. Only the merge ranks them: last once a row with a time has preceded
   them, and last in `newest` if the source shows no time in its first and its last 100 rows.
 - A position without a key takes 2 bytes beside its row count, or 6 with its neighbors. An offset needs no hint, since the row count gives it.
@@ -34,7 +34,8 @@ In the last case the token has no space for a second cursor, so the first reads 
 ## Shifted offsets and expired cursors
 
 A position whose offset has shifted learns a margin, and its later requests start that many rows earlier. A miss reads one reply around the expected
-index before a bisection starts. The first shift of a position still takes a second round trip, since an overlap on every request would cost each static source rows.
+index before a bisection starts. An anchor is sought in the same way before a search, whose replies share no row: with one row
+expiring before each request, a search missed it in 24 of 60 walks, and now none of 400 does. The first shift of a position still takes a second round trip, since an overlap on every request would cost each static source rows.
 
 An expired opaque cursor takes a replay, whose requests depend on each other. An iterator has no clock, so it cannot replace a cursor before it expires.
 The workloads `purged-logs`, `batch-imports` and `metered-apis` have these cases.

@@ -16,7 +16,7 @@ const (
 	maxRereadReplies = 1024
 	// cutRereadCount is the number of further reads of two replies that meet at the position, if no reply holds the
 	// rows of both. Each takes two more opposite shifts to hide a row.
-	cutRereadCount = 3
+	cutRereadCount = 4
 )
 
 // onVerdict continues a step with the result of a check.

@@ -13,7 +13,7 @@ import (
 const (
 	// loopRereadCount is the number of times that two replies must lead back again. Each takes two opposite shifts of a
 	// healthy source.
-	loopRereadCount = 3
+	loopRereadCount = 4
 	// cycleRepeatCount is the number of times that a reply recurs in a cycle. Rows that arrive before a hidden offset
 	// bring a reply back too, but the stream then gets past it.
 	cycleRepeatCount = 3

@@ -83,15 +83,20 @@ func (l *listConverter) convertReversePatch() bool {
 		l.writer.WriteCount(0)
 		return true
 	}
-	for _, filler := range []byte{0, 0xff} {
-		reader := bitstream.NewReader(patch)
-		reader.ReadBits(patchChecksumWidth)
-		target := bitdiff.Read(reader, bytes.Repeat([]byte{filler}, bitdiff.MaxSize))
-		if reader.Err() != nil || bytes.Count(target, []byte{filler}) != len(target) {
-			return false
-		}
+	if !isIdentityPatch(patch) {
+		return false
 	}
 	l.writer.WriteCount(1)
 	l.writer.WriteBits(0, 8)
 	return true
+}
+
+// isIdentityPatch reports whether patch is the difference of a payload from itself, which depends only on the payload's
+// length. A patch without literal bits can still change its payload, by copying bits from other offsets.
+func isIdentityPatch(patch []byte) bool {
+	reader, identity := bitstream.NewReader(patch), bitstream.NewWriter(nil)
+	identity.WriteBits(reader.ReadBits(patchChecksumWidth), patchChecksumWidth)
+	target := bitdiff.Read(reader, make([]byte, bitdiff.MaxSize))
+	bitdiff.Write(identity, target, target)
+	return reader.Err() == nil && bytes.Equal(patch, identity.Finish())
 }

@@ -62,7 +62,7 @@ type Reply struct {
 	Page         *Page        `json:"page,omitempty"`
 	Problem      *api.Problem `json:"problem,omitempty"`
 	// ServerTiming is the header of that name.
-	ServerTiming string `json:"-"`
+	ServerTiming string `json:"server_timing,omitempty"`
 	// Malformed says why the body of a 200 is not a page.
 	Malformed string `json:"malformed,omitempty"`
 	// Failure is the error of the last attempt when no node answered.

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 const (
@@ -64,7 +66,7 @@ func (x *exchange) WriteHeader(status int) {
 }
 
 func (x *exchange) formatServerTiming() string {
-	text := append(make([]byte, 0, 64), "total;dur="...)
+	text := append(make([]byte, 0, 192), "total;dur="...)
 	text = strconv.AppendFloat(text, float64(time.Since(x.startTime).Microseconds())/1000, 'f', -1, 64)
 	if x.sourceRequestCount > 0 {
 		text = strconv.AppendInt(append(text, ", source_requests;desc="...), int64(x.sourceRequestCount), 10)
@@ -74,8 +76,25 @@ func (x *exchange) formatServerTiming() string {
 	}
 	if x.profile != nil && x.profile.SlowestSource != "" {
 		text = strconv.AppendQuoteToASCII(append(text, ", slowest_source;desc="...), x.profile.SlowestSource)
+		text = appendWaitTiming(text, x.profile)
 	}
 	return string(text)
+}
+
+// appendWaitTiming appends how long the page could not continue, and the parts of that wait at its slowest source.
+func appendWaitTiming(text []byte, profile *api.Profile) []byte {
+	blockedMS, slowest := profile.QueueMS, &api.SourceProfile{}
+	for index := range profile.Sources {
+		source := &profile.Sources[index]
+		blockedMS += source.BlockedMS
+		if source.Source == profile.SlowestSource {
+			slowest = source
+		}
+	}
+	text = strconv.AppendInt(append(text, ", round_trips;desc="...), slowest.RoundTrips, 10)
+	text = strconv.AppendFloat(append(text, ", blocked;dur="...), blockedMS, 'f', 1, 64)
+	text = strconv.AppendFloat(append(text, ", queue;dur="...), profile.QueueMS+slowest.QueueMS, 'f', 1, 64)
+	return strconv.AppendFloat(append(text, ", connect;dur="...), slowest.ConnectMS, 'f', 1, 64)
 }
 
 func (x *exchange) Write(data []byte) (int, error) {

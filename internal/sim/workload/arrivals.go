@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -11,12 +12,12 @@ import (
 
 // arrivalProcess is the Poisson process of an open-loop group.
 type arrivalProcess struct {
-	// rate is this shard's part of the group's.
-	rate     float64
-	duration time.Duration
-	random   *rand.Rand
-	samples  *report.Group
-	arrivals chan struct{}
+	// rate and finalRate are this shard's part of the group's.
+	rate, finalRate float64
+	duration        time.Duration
+	random          *rand.Rand
+	samples         *report.Group
+	arrivals        chan struct{}
 }
 
 // addArrivalProcess returns the channel from which the walks of a group receive their arrivals, or nil if it has no rate.
@@ -25,8 +26,9 @@ func (d *driver) addArrivalProcess(groupIndex int, samples *report.Group) <-chan
 	if group.Rate == 0 {
 		return nil
 	}
+	shardCount := float64(d.schedule.countShards())
 	process := &arrivalProcess{
-		rate: group.Rate / float64(d.schedule.countShards()), duration: group.RateDuration, samples: samples,
+		rate: group.Rate / shardCount, finalRate: cmp.Or(group.FinalRate, group.Rate) / shardCount, duration: group.RateDuration, samples: samples,
 		random:   rand.New(rand.NewPCG(d.spec.Seed, uint64(groupIndex+1)<<32|uint64(d.schedule.Shard))),
 		arrivals: make(chan struct{}),
 	}
@@ -42,7 +44,9 @@ func (p *arrivalProcess) run(ctx context.Context, w window) {
 		endTime = w.warmUpStart.Add(min(p.duration, w.end.Sub(w.warmUpStart)))
 	}
 	for arrivalTime := w.warmUpStart; ; {
-		arrivalTime = arrivalTime.Add(time.Duration(p.random.ExpFloat64() / p.rate * float64(time.Second)))
+		progress := max(arrivalTime.Sub(w.start), 0).Seconds() / w.end.Sub(w.start).Seconds()
+		rate := p.rate + (p.finalRate-p.rate)*progress
+		arrivalTime = arrivalTime.Add(time.Duration(p.random.ExpFloat64() / rate * float64(time.Second)))
 		if !arrivalTime.Before(endTime) || sleep.Until(ctx, arrivalTime) != nil {
 			return
 		}

@@ -24,3 +24,13 @@ func TestOpenLoopKeepsItsRateAndCountsArrivalsWithoutAWalk(t *testing.T) {
 	assert.Greater(t, few.ErrorCounts["no_idle_walk"], int64(250))
 	assert.Len(t, ended.Timeline, 5)
 }
+
+func TestOpenLoopRampsToItsFinalRate(t *testing.T) {
+	sources := resolveFederation(t, 200)
+	result, _ := runGroups(t, sources, newReferenceEngine(t, sources, api.OrderOldest, matchAll),
+		`{walks: 200, rate: 20, final_rate: 220, order: oldest, page_size: 1, queries: {"*": 1}}`, workload.Schedule{})
+	group := result.Groups[0]
+	assert.InDelta(t, 1200, group.CountPages(report.OutcomeServed), 120)
+	assert.InDelta(t, 30, group.Timeline[0].Served.Count(), 20)
+	assert.InDelta(t, 210, group.Timeline[9].Served.Count(), 50)
+}

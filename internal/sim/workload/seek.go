@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -144,15 +145,24 @@ func (d *driver) seekOffset(ctx context.Context, current *position, rowOffset in
 
 // disableLinks switches the emulated links off, and returns a function that restores them. Only shard 0 does so.
 func (d *driver) disableLinks(ctx context.Context) (restore func() error, err error) {
-	var enabled admin.Clients
-	for _, client := range d.target.SourceAdmins {
+	if d.schedule.Shard != 0 {
+		return func() error { return nil }, nil
+	}
+	var (
+		mutex   sync.Mutex
+		enabled admin.Clients
+	)
+	err = d.target.SourceAdmins.CallEach(func(client *admin.Client) error {
 		settings, err := client.GetLink(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if !settings.Off && d.schedule.Shard == 0 {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil && !settings.Off {
 			enabled = append(enabled, client)
 		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	restore = func() error { return enabled.SetLinksEnabled(context.WithoutCancel(ctx), true) }
 	if err := enabled.SetLinksEnabled(ctx, false); err != nil {

@@ -67,12 +67,14 @@ type GroupSpec struct {
 	ThinkTime Range[time.Duration] `yaml:"think_time"`
 	// Rate, if positive, makes the group an open loop: so many requests a second arrive, whatever became of the earlier
 	// ones, and each goes to an idle walk. They end RateDuration after the start of the warm-up, unless that is zero.
-	Rate            float64       `yaml:"rate"`
-	RateDuration    time.Duration `yaml:"rate_duration"`
-	StartPage       int           `yaml:"start_page"`
-	PageSize        int           `yaml:"page_size"`
-	Order           api.Order     `yaml:"order"`
-	AllowIncomplete bool          `yaml:"allow_incomplete"`
+	Rate         float64       `yaml:"rate"`
+	RateDuration time.Duration `yaml:"rate_duration"`
+	// FinalRate, if positive, is the rate at the end of the measurement. The rate changes linearly from its start.
+	FinalRate       float64   `yaml:"final_rate"`
+	StartPage       int       `yaml:"start_page"`
+	PageSize        int       `yaml:"page_size"`
+	Order           api.Order `yaml:"order"`
+	AllowIncomplete bool      `yaml:"allow_incomplete"`
 	// ReplayFraction is the fraction of pages that are requested a second time, by their bookmark.
 	ReplayFraction float64 `yaml:"replay_fraction"`
 	// RestartsSources makes a walk answer a lost position with restart_sources.
@@ -243,6 +245,8 @@ func (g *GroupSpec) validate() error {
 		return errors.New("think_time, source_count and page_count need 0 <= min <= max")
 	case !(g.Rate >= 0) || g.RateDuration < 0 || g.Rate == 0 && g.RateDuration > 0:
 		return fmt.Errorf("rate %v and rate_duration %v must not be negative, and the latter needs a rate", g.Rate, g.RateDuration)
+	case !(g.FinalRate >= 0) || g.Rate == 0 && g.FinalRate > 0:
+		return fmt.Errorf("final_rate %v must not be negative, and needs a rate", g.FinalRate)
 	case g.Rate > 0 && (g.ThinkTime.Max > 0 || g.MinEndCount > 0):
 		return errors.New("rate excludes think_time and min_ends")
 	case g.ReplayFraction < 0 || g.ReplayFraction > 1:

@@ -107,9 +107,6 @@ func (w *walk) handleReply(request *api.SearchRequest, reply *apiclient.Reply) b
 		sample.Outcome, sample.ErrorCode = report.OutcomeWrong, "wrong_page"
 		w.recordViolation(w.group.Name, search.Search, violation)
 	}
-	if sample.IsLate() {
-		sample.Cause, sample.SlowestSource = reply.ParseCause()
-	}
 	w.window.addSample(w.samples, reply.StartTime, sample)
 
 	switch {
@@ -173,7 +170,12 @@ func (w *walk) drawDelay(reply *apiclient.Reply) time.Duration {
 }
 
 func buildSample(reply *apiclient.Reply) report.Sample {
-	sample := report.Sample{Latency: reply.Latency, RetryCount: reply.RetryCount, Outcome: report.OutcomeServed}
+	sample := report.Sample{Latency: reply.Latency, RetryCount: reply.RetryCount, Outcome: report.OutcomeServed, Node: reply.Node}
+	timing := reply.ParseTiming()
+	sample.Cause, sample.SlowestSource, sample.RoundTripCount = timing.Cause, timing.SlowestSource, timing.RoundTripCount
+	if timing.Blocked > 0 {
+		sample.Parts = splitLatency(reply.Latency, timing)
+	}
 	switch page, problem := reply.Page, reply.Problem; {
 	case page != nil:
 		sample.RowCount, sample.TokenLength = len(page.Rows), max(len(page.PageToken), len(page.NextPageToken))
@@ -191,4 +193,13 @@ func buildSample(reply *apiclient.Reply) report.Sample {
 		sample.ErrorCode += ": " + string(failures[0].Code)
 	}
 	return sample
+}
+
+// splitLatency limits the slowest source's queue and handshakes to the time in which they can have blocked the page.
+func splitLatency(latency time.Duration, timing apiclient.Timing) *report.TimeParts {
+	blocked := min(timing.Blocked, timing.Total)
+	parts := &report.TimeParts{Transfer: latency - timing.Total, Compute: timing.Total - blocked, Queue: min(timing.Queue, blocked)}
+	parts.Connect = min(timing.Connect, blocked-parts.Queue)
+	parts.Wait = blocked - parts.Queue - parts.Connect
+	return parts
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -78,17 +77,6 @@ func (r *Reply) ListFailures() []api.SourceFailure {
 		return r.Page.UnavailableSources
 	}
 	return nil
-}
-
-var causePattern = regexp.MustCompile(`cause;desc=(\w+)(?:, slowest_source;desc="([^"]*)")?`)
-
-// ParseCause returns the cause and the slowest source of the page's profile. The cause is "unknown" if the node reported none.
-func (r *Reply) ParseCause() (cause api.Cause, sourceName string) {
-	match := causePattern.FindStringSubmatch(r.ServerTiming)
-	if match == nil {
-		return "unknown", ""
-	}
-	return api.Cause(match[1]), match[2]
 }
 
 var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}

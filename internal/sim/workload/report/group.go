@@ -44,9 +44,13 @@ type Sample struct {
 	RowCount       int
 	NeededRowCount int64
 	TokenLength    int
-	// Cause and SlowestSource come from the profile of a late page.
-	Cause         api.Cause
-	SlowestSource string
+	// Node is the URL that answered.
+	Node string
+	// The others come from the page's profile. Parts is nil if the node reported no wait.
+	Cause          api.Cause
+	SlowestSource  string
+	RoundTripCount int
+	Parts          *TimeParts
 }
 
 // MaxFloorRatio is the multiple of its floor above which a page is late.
@@ -102,6 +106,10 @@ type Group struct {
 	ResumeRoundTrips Distribution `json:"resume_round_trips"`
 	// LateCounts counts the late pages by their cause, and then by their slowest source.
 	LateCounts map[api.Cause]map[string]int64 `json:"late_counts,omitempty"`
+	// LateCountsByNode counts them by the URL that answered.
+	LateCountsByNode map[string]int64 `json:"late_counts_by_node,omitempty"`
+	// ResumeBreakdowns says where the time of the served resumes went.
+	ResumeBreakdowns Breakdowns `json:"resume_breakdowns,omitempty"`
 
 	mutex sync.Mutex
 }
@@ -114,6 +122,8 @@ func NewGroup(name string, walkCount int, floor time.Duration) *Group {
 		FloorMilliseconds: float64(floor) / float64(time.Millisecond),
 		Latencies:         map[Outcome]Histogram{},
 		ErrorCounts:       map[string]int64{},
+		LateCountsByNode:  map[string]int64{},
+		ResumeBreakdowns:  Breakdowns{},
 		ResumeRatios:      Distribution{Served: Histogram{}},
 		ResumeRoundTrips:  Distribution{Served: Histogram{}},
 		FirstPageRatios:   Distribution{Served: Histogram{}},
@@ -139,6 +149,10 @@ func (g *Group) Add(sample Sample) {
 	}
 	if sample.IsLate() {
 		g.getLateCounts(sample.Cause)[sample.SlowestSource]++
+		g.LateCountsByNode[sample.Node]++
+	}
+	if sample.IsResume && sample.Outcome == OutcomeServed && sample.Floor > 0 && sample.Parts != nil {
+		g.ResumeBreakdowns.addSample(&sample)
 	}
 	if sample.Floor > 0 {
 		ratios := &g.FirstPageRatios
@@ -197,6 +211,10 @@ func (g *Group) merge(other *Group) {
 	addCounts(g.ErrorCounts, other.ErrorCounts)
 	for cause, counts := range other.LateCounts {
 		addCounts(g.getLateCounts(cause), counts)
+	}
+	addCounts(g.LateCountsByNode, other.LateCountsByNode)
+	for bucket, breakdown := range other.ResumeBreakdowns {
+		g.ResumeBreakdowns.addBucket(bucket, breakdown)
 	}
 	g.RetryCount += other.RetryCount
 	g.RowCount += other.RowCount

@@ -16,12 +16,16 @@ type Histogram map[int64]int64
 
 // Add counts one latency.
 func (h Histogram) Add(latency time.Duration) {
-	microseconds := (latency.Nanoseconds() + 999) / 1000
+	h[roundUp((latency.Nanoseconds()+999)/1000, mantissaLimit)]++
+}
+
+// roundUp rounds value up to a mantissa of at most limit, times a power of ten.
+func roundUp(value, limit int64) int64 {
 	unit := int64(1)
-	for microseconds >= mantissaLimit*unit {
+	for value >= limit*unit {
 		unit *= 10
 	}
-	h[(microseconds+unit-1)/unit*unit]++
+	return (value + unit - 1) / unit * unit
 }
 
 // Count returns the number of latencies.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -27,6 +28,8 @@ func (r *Result) WriteMarkdown(writer io.Writer, withTimeline bool) error {
 	writeTable(&text, r.listGroupRows(summary))
 	writeTable(&text, r.listOutcomeRows(summary))
 	writeTable(&text, r.listErrorRows())
+	writeTable(&text, r.listBreakdownRows())
+	writeTable(&text, r.listLateNodeRows())
 	writeTable(&text, r.listLateRows())
 	writeTable(&text, r.listCostRows(summary.Cost))
 	if withTimeline || len(r.Events) > 0 {
@@ -85,16 +88,46 @@ func (r *Result) listErrorRows() [][]string {
 	return rows
 }
 
+func (r *Result) listBreakdownRows() [][]string {
+	rows := [][]string{{"group", "resumes", "pages", "up to /floor", "mean ms", "floor", "transfer", "compute", "queue", "connect", "wait", "several round trips"}}
+	for _, group := range r.Groups {
+		for _, band := range group.ResumeBreakdowns.ListBands() {
+			row := formatCells("%s %s %d %.2f", group.Name, band.Name, band.PageCount, band.MaxFloorRatio)
+			parts := []time.Duration{band.Transfer, band.Compute, band.Queue, band.Connect, band.Wait}
+			for _, sum := range append([]time.Duration{band.Transfer + band.Compute + band.Queue + band.Connect + band.Wait, band.Floor}, parts...) {
+				row = append(row, fmt.Sprintf("%.1f", sum.Seconds()*1000/float64(band.PageCount)))
+			}
+			rows = append(rows, append(row, fmt.Sprintf("%.0f%%", 100*float64(band.MultiRoundTripCount)/float64(band.PageCount))))
+		}
+	}
+	return rows
+}
+
+func (r *Result) listLateNodeRows() [][]string {
+	rows := [][]string{{"group", "nodes with late pages", "the node with the most", "its share"}}
+	for _, group := range r.Groups {
+		if counts := group.LateCountsByNode; len(counts) > 0 {
+			node, lateCount := findMostFrequent(counts)
+			rows = append(rows, formatCells("%s %d %s %.0f%%", group.Name, len(counts), node, 100*float64(counts[node])/float64(lateCount)))
+		}
+	}
+	return rows
+}
+
+// findMostFrequent returns the key with the highest of counts, which must not be empty, and their sum.
+func findMostFrequent(counts map[string]int64) (key string, sum int64) {
+	for _, count := range counts {
+		sum += count
+	}
+	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(left, right string) int { return cmp.Compare(counts[left], counts[right]) }), sum
+}
+
 func (r *Result) listLateRows() [][]string {
 	rows := [][]string{{"group", "cause", "late pages", "of all pages", "most often the slowest source"}}
 	for _, group := range r.Groups {
 		for _, cause := range slices.Sorted(maps.Keys(group.LateCounts)) {
 			counts := group.LateCounts[cause]
-			var lateCount int64
-			for _, count := range counts {
-				lateCount += count
-			}
-			name := slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(left, right string) int { return cmp.Compare(counts[left], counts[right]) })
+			name, lateCount := findMostFrequent(counts)
 			cells := formatCells("%s %s %d %.2f%%", group.Name, cause, lateCount, 100*float64(lateCount)/float64(group.CountPages(Outcomes...)))
 			rows = append(rows, append(cells, fmt.Sprintf("%s (%d)", cmp.Or(name, "none"), counts[name])))
 		}

@@ -123,3 +123,26 @@ func TestLatePagesAreGroupedByCause(t *testing.T) {
 	assert.Contains(t, strings.Join(strings.Fields(text.String()), " "),
 		"--- | | walks | connect | 1 | 20.00% | mail (1) | | walks | queue | 3 | 60.00% | tickets (2) | | cost")
 }
+
+func TestBreakdownSeparatesTheSlowestResumesOfAllShards(t *testing.T) {
+	shards := []*report.Result{newResult(0, 2), newResult(1, 2)}
+	for index := range 200 {
+		sample := report.Sample{
+			Outcome: report.OutcomeServed, IsResume: true, Floor: 300 * time.Millisecond, Latency: 303 * time.Millisecond, RoundTripCount: 1,
+			Parts: &report.TimeParts{Transfer: time.Millisecond, Compute: 2 * time.Millisecond, Wait: 300 * time.Millisecond},
+		}
+		if index < 2 {
+			sample.Latency, sample.RoundTripCount, sample.Node = 900*time.Millisecond, 1+index, "http://slow"
+			sample.Parts = &report.TimeParts{Queue: 100 * time.Millisecond, Connect: 200 * time.Millisecond, Wait: 600 * time.Millisecond}
+		}
+		shards[index%2].Groups[0].Add(sample)
+	}
+	merged, err := report.Merge(shards)
+	require.NoError(t, err)
+	var text strings.Builder
+	require.NoError(t, merged[0].WriteMarkdown(&text, false))
+	tables := strings.Join(strings.Fields(text.String()), " ")
+	assert.Contains(t, tables, "| 0-50% | 198 | 1.01 | 303.0 | 300.0 | 1.0 | 2.0 | 0.0 | 0.0 | 300.0 | 0% |")
+	assert.Contains(t, tables, "| 99-100% | 2 | 3.00 | 900.0 | 300.0 | 0.0 | 0.0 | 100.0 | 200.0 | 600.0 | 50% |")
+	assert.Contains(t, tables, "| walks | 1 | http://slow | 100% |")
+}

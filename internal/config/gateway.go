@@ -30,6 +30,9 @@ type Gateway struct {
 	// MaxScanRequests is the number of consecutive source requests that count as one round trip toward the limits of a page.
 	MaxScanRequests int `yaml:"max_scan_requests"`
 	OCR             OCR `yaml:"ocr"`
+	// Peers names the listen addresses of all replicas, which authenticate each other with the keys in PeerKeyFile.
+	Peers       Peers  `yaml:"-"`
+	PeerKeyFile string `yaml:"peer_key_file"`
 	// Sources is sorted by name.
 	Sources []Source `yaml:"-"`
 }
@@ -66,14 +69,14 @@ func LoadGateway(path string) (*Gateway, error) {
 	}
 	// The timeout leaves a second of the engine's default for the link.
 	g := &Gateway{Listen: "127.0.0.1:8443", LogLevel: "info", MemoryLimit: 512 << 20, SourceTimeout: 4 * time.Second, MaxScanRequests: 16}
-	if err := root.decodeStruct(reflect.ValueOf(g).Elem(), []string{"sources"}); err != nil {
+	if err := root.decodeStruct(reflect.ValueOf(g).Elem(), []string{"sources", "peers"}); err != nil {
 		return nil, err
 	}
 	shared := Config{
 		Listen: g.Listen, DebugListen: g.DebugListen, TLS: g.TLS, LogLevel: g.LogLevel, DrainDelay: g.DrainDelay,
 		MemoryLimit: int64(g.MemoryLimit), SourceTimeout: g.SourceTimeout,
 	}
-	if err := cmp.Or(shared.validateProcess(root), g.validate(root), shared.decodeSources(root.find("sources"))); err != nil {
+	if err := cmp.Or(shared.validateProcess(root), g.Peers.decode(root.find("peers")), g.validate(root), shared.decodeSources(root.find("sources"))); err != nil {
 		return nil, err
 	}
 	g.LogLevel = shared.LogLevel
@@ -82,7 +85,7 @@ func LoadGateway(path string) (*Gateway, error) {
 	for index := range g.Sources {
 		g.Sources[index].OCR = g.OCR
 	}
-	for _, field := range []*string{&g.TLS.CertFile, &g.TLS.KeyFile, &g.Auth.TokenFile, &g.Auth.ClientCAFile} {
+	for _, field := range []*string{&g.TLS.CertFile, &g.TLS.KeyFile, &g.Auth.TokenFile, &g.Auth.ClientCAFile, &g.PeerKeyFile} {
 		*field = resolvePath(path, *field)
 	}
 	return g, nil
@@ -92,6 +95,8 @@ func (g *Gateway) validate(root element) error {
 	switch {
 	case g.Auth.ClientCAFile != "" && g.TLS.CertFile == "":
 		return root.find("auth", "client_ca_file").errorf("requires tls.cert_file and tls.key_file")
+	case g.Peers.IsSet() && g.PeerKeyFile == "":
+		return root.find("peers").errorf("requires peer_key_file, with a key that `fedsearch keygen` prints")
 	case !root.find("ocr").isNull() && len(g.OCR.Languages) == 0:
 		return root.find("ocr").errorf("expected languages, such as {languages: [eng]}")
 	case len(g.Auth.ClientNames) > 0 && g.Auth.ClientCAFile == "":

@@ -2,6 +2,7 @@ package native
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 
@@ -17,6 +18,8 @@ type endpoint struct {
 	authorizer httpsource.Authorizer
 	// isGateway is true if the body of a failure is a GatewayProblem.
 	isGateway bool
+	// extraHeader is added to each request.
+	extraHeader http.Header
 }
 
 func openEndpoint(settings *config.Source, environment source.Environment, o *options, baseURL *url.URL) (*endpoint, error) {
@@ -46,10 +49,14 @@ func openEndpoint(settings *config.Source, environment source.Environment, o *op
 
 // authorizeHeader returns header with the source's credentials. It does not change header, which requests share.
 func (e *endpoint) authorizeHeader(ctx context.Context, header http.Header) (http.Header, error) {
-	if e.authorizer == nil {
+	if e.authorizer == nil && e.extraHeader == nil {
 		return header, nil
 	}
 	header = header.Clone()
+	maps.Copy(header, e.extraHeader)
+	if e.authorizer == nil {
+		return header, nil
+	}
 	return header, e.authorizer.Authorize(ctx, header)
 }
 

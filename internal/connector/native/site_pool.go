@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
+
+// GatewayReplicaCountHeader states the number of replicas in the entry, among which a gateway divides the limits of its sources.
+const GatewayReplicaCountHeader = "Fedsearch-Replica-Count"
 
 // suspicionDuration is how long a replica that has failed gets no request, unless the others have failed too.
 const suspicionDuration = 2 * time.Second
@@ -65,7 +69,7 @@ func acquireSiteClient(settings *config.Source, environment source.Environment, 
 		if err != nil {
 			return nil, err
 		}
-		opened.isGateway = true
+		opened.isGateway, opened.extraHeader = true, http.Header{GatewayReplicaCountHeader: {strconv.Itoa(len(siteURLs))}}
 		created.replicas = append(created.replicas, &replica{endpoint: opened, address: address, siteURL: address.JoinPath(site.Path)})
 	}
 	created.digest = computeSiteDigest(settings, environment, siteURLs)

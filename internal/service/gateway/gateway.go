@@ -25,6 +25,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
+	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -33,6 +34,12 @@ import (
 type Gateway struct {
 	open    Opener
 	current atomic.Pointer[generation]
+	// replacementMutex orders the changes of current, and guards retired, which is closed once the previous generation is.
+	replacementMutex sync.Mutex
+	retired          chan struct{}
+	pollsHealth      bool
+	fleet            *fleet.Fleet
+	replicas         statedReplicas
 	// initialFiles holds the files that the first generation has read.
 	initialFiles daemon.FileSet
 	limiter      *limiter.Limiter
@@ -62,11 +69,17 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 	}
 	g.logger, g.limiter = daemon.NewLogger(logOutput, &g.logLevel), limiter.New(int64(settings.MemoryLimit), g.registry)
 	g.metrics, g.policyMetrics, g.routes = newMetrics(g.registry), scheduler.NewMetrics(g.registry), g.buildRoutes()
-	first, err := g.buildGeneration(settings, &generation{}, g.initialFiles)
+	g.fleet = fleet.New(fleet.Options{
+		MemoryLimit: int64(settings.MemoryLimit), Version: version, Logger: g.logger, Registerer: g.registry,
+		LookUpHost: net.DefaultResolver.LookupHost,
+	})
+	g.replicas.count.Store(1)
+	first, err := g.buildGeneration(settings, &generation{}, 1, g.initialFiles)
 	if err != nil {
 		return nil, err
 	}
 	g.activate(first)
+	g.metrics.reloadStatus.Set(1)
 	g.registry.MustRegister(health.Collector(g.listWatchers))
 	return g, nil
 }
@@ -114,6 +127,7 @@ func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileS
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.limiter.TrackProcess(ctx)
+	g.pollsHealth = true
 	first.start(true)
 	files.Merge(g.initialFiles)
 	watcher.Go(func() { g.watchFiles(ctx, configPath, files, hangups) })
@@ -122,10 +136,11 @@ func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileS
 
 // Serve is Run for a gateway that shares its process, and so neither reloads, sheds load nor probes. It closes listener.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	first := g.current.Load()
-	first.start(false)
+	g.current.Load().start(false)
 	defer func() {
-		for _, target := range first.upstreamByName {
+		g.replacementMutex.Lock()
+		defer g.replacementMutex.Unlock()
+		for _, target := range g.current.Load().upstreamByName {
 			target.stop()
 		}
 	}()
@@ -142,11 +157,14 @@ func (g *Gateway) serveListener(ctx context.Context, listener net.Listener) erro
 		}}
 	}
 	g.logger.Info("listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "source_count", len(first.upstreamByName))
-	server := daemon.NewHTTPServer(g, tlsConfig, g.logger)
+	server := daemon.NewHTTPServer(g.followPeers(ctx), tlsConfig, g.logger)
 	if err := server.Serve(ctx, listener); err != nil {
+		g.fleet.Close(0)
 		return err
 	}
 	g.isDraining.Store(true)
+	g.fleet.StartDrain()
 	last := g.current.Load()
+	defer g.fleet.Close(last.settings.SourceTimeout)
 	return server.Drain(listener, last.settings.DrainDelay, last.getMaxReplyDuration())
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
+	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -18,13 +20,14 @@ type generation struct {
 	settings       *config.Gateway
 	access         *access
 	upstreamByName map[string]*upstream
+	fleet          fleet.Settings
 	// usage is read-locked by each request, and locked for good once the generation is replaced.
 	usage sync.RWMutex
 }
 
 // buildGeneration reuses the upstreams of previous whose inputs are unchanged. It records in files what it has read, also if it fails.
-func (g *Gateway) buildGeneration(settings *config.Gateway, previous *generation, files daemon.FileSet) (_ *generation, err error) {
-	for _, path := range []string{settings.Auth.TokenFile, settings.Auth.ClientCAFile, settings.TLS.CertFile, settings.TLS.KeyFile} {
+func (g *Gateway) buildGeneration(settings *config.Gateway, previous *generation, replicaCount int, files daemon.FileSet) (_ *generation, err error) {
+	for _, path := range []string{settings.Auth.TokenFile, settings.Auth.ClientCAFile, settings.TLS.CertFile, settings.TLS.KeyFile, settings.PeerKeyFile} {
 		if path != "" {
 			files.Add(path)
 		}
@@ -33,8 +36,10 @@ func (g *Gateway) buildGeneration(settings *config.Gateway, previous *generation
 	if next.access, err = loadAccess(settings); err != nil {
 		return nil, err
 	}
-	environment := source.Environment{FleetSize: 1, Timeout: settings.SourceTimeout}
-	environment.MaxFileMemoryBytes = source.ComputeMaxFileMemory(int64(settings.MemoryLimit), false)
+	if next.fleet, err = loadFleetSettings(settings); err != nil {
+		return nil, err
+	}
+	environment := buildEnvironment(settings, replicaCount)
 	for index := range settings.Sources {
 		entry := &settings.Sources[index]
 		target := previous.upstreamByName[entry.Name]
@@ -46,6 +51,9 @@ func (g *Gateway) buildGeneration(settings *config.Gateway, previous *generation
 		}
 		files.Merge(target.files)
 		next.upstreamByName[entry.Name] = target
+		if target.fleetSource != nil {
+			next.fleet.Sources = append(next.fleet.Sources, target.fleetSource)
+		}
 	}
 	return next, nil
 }
@@ -70,12 +78,21 @@ func (g *Gateway) openUpstream(
 	}
 	opened.watcher = health.NewWatcher(health.Options{
 		Name: entry.Name, Connector: connector, Policy: opened.policy, RequestsPerSecond: entry.Limits.RequestsPerSecond, Logger: g.logger,
+		WatcherCount: environment.FleetSize,
 	})
 	opened.connector, opened.poller = opened.watcher.WrapConnector(), opened.watcher.NewPoller(nil)
+	if opened.hasSharedLimits = hasSharedLimits(entry, connector); opened.hasSharedLimits && environment.HasPeers {
+		if err := g.joinFleet(opened, entry); err != nil {
+			return nil, errors.Join(err, connector.Close())
+		}
+	}
 	return opened, nil
 }
 
 func (u *upstream) isCurrent(entry *config.Source, environment source.Environment) bool {
+	if !u.hasSharedLimits {
+		environment.FleetSize = u.environment.FleetSize
+	}
 	return u.settingsDigest == entry.ComputeDigest() && u.environment == environment && maps.Equal(u.files, u.files.Reread())
 }
 

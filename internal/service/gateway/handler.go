@@ -83,6 +83,10 @@ func (g *Gateway) requireAccess(next func(http.ResponseWriter, *http.Request, *g
 			writeProblem(writer, problem)
 			return
 		}
+		if g.adoptReplicaCount(request, current) {
+			current = g.acquireGeneration()
+			defer current.usage.RUnlock()
+		}
 		next(writer, request, current)
 	})
 }

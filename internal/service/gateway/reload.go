@@ -11,29 +11,41 @@ import (
 
 // watchFiles reloads the file at configPath on a signal, and when a file differs from its record in files, until ctx is done.
 func (g *Gateway) watchFiles(ctx context.Context, configPath string, files daemon.FileSet, hangups <-chan os.Signal) {
-	retired := make(chan struct{})
-	close(retired)
 	for files.WaitForChange(ctx, hangups) {
 		files = daemon.FileSet{}
-		previous := g.current.Load()
-		next, err := g.rebuildGeneration(configPath, previous, files)
-		if err != nil {
-			g.metrics.reloadStatus.Set(0)
-			g.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
-			continue
-		}
-		next.start(true)
-		g.activate(next)
-		olderRetired, previousRetired := retired, make(chan struct{})
-		go func() {
-			defer close(previousRetired)
-			previous.usage.Lock()
-			<-olderRetired // A request of an older generation may use a connector of previous.
-			previous.close(next)
-		}()
-		retired = previousRetired
-		g.logger.Info("reloaded", "source_count", len(next.upstreamByName))
+		g.reloadFiles(configPath, files)
 	}
+}
+
+func (g *Gateway) reloadFiles(configPath string, files daemon.FileSet) {
+	g.replacementMutex.Lock()
+	defer g.replacementMutex.Unlock()
+	next, err := g.rebuildGeneration(configPath, g.current.Load(), files)
+	if err != nil {
+		g.metrics.reloadStatus.Set(0)
+		g.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
+		return
+	}
+	g.replaceGeneration(next)
+	g.metrics.reloadStatus.Set(1)
+	g.logger.Info("reloaded", "source_count", len(next.upstreamByName))
+}
+
+// replaceGeneration activates next, and closes the current generation after its requests. It requires replacementMutex.
+func (g *Gateway) replaceGeneration(next *generation) {
+	previous := g.current.Load()
+	g.activate(next)
+	next.start(g.pollsHealth)
+	olderRetired, previousRetired := g.retired, make(chan struct{})
+	g.retired = previousRetired
+	go func() {
+		defer close(previousRetired)
+		previous.usage.Lock()
+		if olderRetired != nil {
+			<-olderRetired // A request of an older generation may use a connector of previous.
+		}
+		previous.close(next)
+	}()
 }
 
 func (g *Gateway) rebuildGeneration(configPath string, previous *generation, files daemon.FileSet) (*generation, error) {
@@ -49,7 +61,7 @@ func (g *Gateway) rebuildGeneration(configPath string, previous *generation, fil
 	}
 	// The access rules are checked against the address that is being served.
 	settings.Listen, settings.MemoryLimit = previous.settings.Listen, previous.settings.MemoryLimit
-	return g.buildGeneration(settings, previous, files)
+	return g.buildGeneration(settings, previous, int(g.replicas.count.Load()), files)
 }
 
 // activate makes next serve new requests.
@@ -58,8 +70,8 @@ func (g *Gateway) activate(next *generation) {
 	for _, target := range next.upstreamByName {
 		target.policy.ApplyLimits()
 	}
+	g.fleet.Configure(next.fleet)
 	g.current.Store(next)
-	g.metrics.reloadStatus.Set(1)
 }
 
 // acquireGeneration returns the current generation, whose usage the caller unlocks.

@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
+	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -29,6 +30,9 @@ type upstream struct {
 	metrics      *sourceMetrics
 	watcher      *health.Watcher
 	poller       *health.Poller
+	// hasSharedLimits is false if each replica reads the source as if it were alone. fleetSource is nil then, and without peers.
+	hasSharedLimits bool
+	fleetSource     *fleet.Source
 	// stop ends the warming and the polling. It is nil before they start.
 	stop context.CancelFunc
 

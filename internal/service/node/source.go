@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"maps"
 
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -54,7 +53,8 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 	}
 	n.attachWatcher(opened, settings)
 	if environment.HasPeers {
-		opened.fleetSource, err = n.fleet.NewSource(settings, opened.describeInputs(settings), opened.Connector, opened.Policy)
+		inputs := daemon.DescribeSourceInputs(settings, environment, opened.files, opened.Connector)
+		opened.fleetSource, err = n.fleet.NewSource(settings, inputs, opened.Connector, opened.Policy)
 		if err != nil {
 			return nil, errors.Join(err, connector.Close())
 		}
@@ -63,21 +63,6 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 		opened.poller = opened.watcher.NewPoller(opened.fleetSource.FetchHealth)
 	}
 	return opened, nil
-}
-
-// describeInputs returns what decides a reply besides the source's entry: the node's settings, the content of the files that the
-// entry names, and the scope, which a driver may have completed from environment variables.
-func (s *openSource) describeInputs(settings *config.Source) string {
-	inputs := fmt.Appendf(nil, "%+v", s.environment)
-	// The connector may hold either version of a file that was replaced while it was opened.
-	filesAfterOpen := s.files.Reread()
-	for _, path := range settings.ListResolvedPaths() {
-		inputs = fmt.Appendf(inputs, " %x %x", s.files[path], filesAfterOpen[path])
-	}
-	if describer, hasScope := source.As[source.ScopeDescriber](s.Connector); hasScope {
-		inputs = fmt.Appendf(inputs, " %q", describer.DescribeScope())
-	}
-	return string(inputs)
 }
 
 func (s *openSource) isCurrent(settings *config.Source, environment source.Environment) bool {

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"html"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 var (
 	// technicalMemberPattern matches the members of a Jira object that its page does not show.
 	technicalMemberPattern = regexp.MustCompile(`^(self|id|type|.*Id|.*Urls?|_links|timeZone|accountType|colorName)$`)
+	// mentionPattern captures the name in Jira's HTML for a mention.
+	mentionPattern = regexp.MustCompile(`<a [^<>]*class="user-hover[ "][^<>]*>([^<]+)`)
 	// inlineNodeTypes are the nodes of Atlassian Document Format that continue a line.
 	inlineNodeTypes = []string{"text", "mention", "emoji", "inlineCard", "status", "date", "mediaInline"}
 )
@@ -70,6 +73,18 @@ func appendShownValues(values []string, found gjson.Result) []string {
 		return append(values, formatString(getScalarText(found)))
 	}
 	return values
+}
+
+// listMentions implements the path "@jira_mentions". It returns the names of the people whom the HTML strings in rendered mention.
+func listMentions(rendered, _ string) string {
+	var names []string
+	for _, value := range appendShownValues(nil, gjson.Parse(rendered)) {
+		for _, found := range mentionPattern.FindAllStringSubmatch(gjson.Parse(value).Str, -1) {
+			names = append(names, formatString(html.UnescapeString(found[1])))
+		}
+	}
+	slices.Sort(names)
+	return formatArray(slices.Compact(names))
 }
 
 // listDisplayValues implements the path "@display_values:NAME,NAME". It returns what a ServiceNow form shows for each column of record,

@@ -31,7 +31,7 @@ func startDisabledTracker(t *testing.T, openIssueCount int) *mockAPI {
 		writer.Header().Set("X-Total-Count", "1")
 		limit := readInteger(request, "limit")
 		rows := []object{{"number": 2, "created_at": "2024-01-01T00:00:00Z", "pull_request": object{"merged": false}}}
-		return sliceWindow(rows, (readInteger(request, "page")-1)*limit, limit)
+		return sliceWindow(rows, max(readInteger(request, "page")-1, 0)*limit, limit)
 	})
 }
 

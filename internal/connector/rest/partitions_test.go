@@ -227,7 +227,7 @@ func TestMailboxesOnPremisesAreNamed(t *testing.T) {
 	require.NoError(t, err)
 	assert.JSONEq(t, `{"id": "dana:unsearchable", "custodian": ["dana@example.com", "dana", "Dr dana"],
 		"unsearchable_parts": ["mailbox: hosted on-premises, inactive or unlicensed"],
-		"unsearched_fields": ["attachment_text", "attachments", "bcc", "bcc_name", "categories", "cc", "cc_name", "from", "from_name", "message_id", "other_parties",
+		"unsearched_fields": ["attachment_text", "attachments", "bcc", "bcc_name", "categories", "cc", "cc_name", "from", "from_name", "location", "message_id", "other_parties",
 		"other_parties_name", "rendered_text", "reply_to", "reply_to_name", "sender", "sender_name", "subject", "text", "time", "to", "to_name"]}`, text)
 	requireNoRecord(t, opened, "alice:unsearchable")
 	assert.Contains(t, fmt.Sprint(opened.(source.Diagnoser).Diagnose(t.Context(), nil)), "dana@example.com, erik@example.com")

@@ -67,6 +67,56 @@ func TestJiraWikiMarkupIsSearchedAsItIsShown(t *testing.T) {
 	}
 }
 
+func TestJiraSearchesTheNamesOfMentionedPeople(t *testing.T) {
+	t.Parallel()
+	const (
+		stored   = "ask [~accountid:5b10]"
+		rendered = `<p>ask <a href="https://north.example/secure/ViewProfile.jspa?accountId=5b10" class="user-hover" rel="5b10">Dana O&#39;Weiss</a></p>`
+	)
+	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		if strings.HasSuffix(request.URL.Path, "/comment") {
+			assert.Equal(t, "renderedBody", request.FormValue("expand"))
+			return object{"total": 1, "comments": []object{{"body": stored, "renderedBody": rendered}}}
+		}
+		assert.Equal(t, "renderedFields", request.FormValue("expand"))
+		var issues []object
+		for index, issue := range []object{
+			{"fields": object{"description": stored}, "renderedFields": object{"description": rendered}},
+			{"fields": object{"customfield_1": stored}, "renderedFields": object{"customfield_1": rendered}},
+			{
+				"fields":         object{"comment": object{"total": 1, "comments": []object{{"body": stored}}}},
+				"renderedFields": object{"comment": object{"comments": []object{{"body": rendered}}}},
+			},
+			{"fields": object{"comment": object{"total": 1, "comments": []object{}}}},
+			{"fields": object{"worklog": object{"total": 1, "worklogs": []object{{"comment": stored}}}}},
+			{"fields": object{"description": "other"}, "renderedFields": object{"description": "<p>other</p>"}},
+		} {
+			fields := issue["fields"].(object)
+			issue["id"], fields["created"] = index+1, "2024-03-01T08:00:00.000+0000"
+			if fields["comment"] == nil {
+				fields["comment"] = object{"total": 0, "comments": []object{}}
+			}
+			issues = append(issues, issue)
+		}
+		return object{"isLast": true, "issues": issues}
+	})
+	checkQueries(t, openConnector(t, mock.url, presetEntries["jira"]), map[string]string{
+		`"Dana O'Weiss"`: "1 2 3 4", "mention:dana": "1 2 3 4", "ViewProfile": "", "unsearchable:true": "5",
+	})
+}
+
+func TestGraphSearchesTheLocationOfAMeeting(t *testing.T) {
+	t.Parallel()
+	mock := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		assert.Contains(t, strings.Split(request.FormValue("$select"), ","), "microsoft.graph.eventMessage/location")
+		return `{"value": [{"id": "1", "receivedDateTime": "2024-03-01T08:00:00Z"}, {"id": "2", "receivedDateTime": "2024-03-01T09:00:00Z",
+			"location": {"displayName": "Hotel Adler", "locationType": "default", "address": {"city": "Vaduz", "street": ""}}}]}`
+	})
+	checkQueries(t, openConnector(t, mock.url, presetEntries["graph_mail"]), map[string]string{
+		`"hotel adler"`: "2", "location:vaduz": "2", "default": "", "unsearchable:true": "",
+	})
+}
+
 func TestJiraDataCenterGetsAHint(t *testing.T) {
 	opened := openConnector(t, startConstantAPI(t, http.StatusNotFound, "").url, presetEntries["jira"])
 	conformance.RequireFailure(t, opened, source.PageRequest{}, api.SourceInvalidResponse, "Data Center")
@@ -139,7 +189,7 @@ func FuzzShownValues(f *testing.F) {
 	f.Add(`{"customfield_1": ` + documentTree + `, "a": {"display_value": "b"}}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		if gjson.Valid(text) {
-			assert.True(t, gjson.Valid(listCustomValues(text, "")) && gjson.Valid(listDisplayValues(text, "a")))
+			assert.True(t, gjson.Valid(listCustomValues(text, "")) && gjson.Valid(listDisplayValues(text, "a")) && gjson.Valid(listMentions(text, "")))
 		}
 	})
 }

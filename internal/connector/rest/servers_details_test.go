@@ -228,6 +228,22 @@ func TestGiteaReviews(t *testing.T) {
 	})
 }
 
+func TestGiteaFindsAPersonByTheFullName(t *testing.T) {
+	t.Parallel()
+	gitea := testserver.StartGitea(t, conformance.ListDocuments()[:3])
+	owner, dana := newGiteaAPI(t, gitea), newGiteaAPI(t, gitea)
+	dana.secret = "Bearer " + gitea.CreateUser("dana")
+	owner.sendJSON(http.MethodPut, "/collaborators/dana", object{"permission": "write"})
+	dana.sendJSON(http.MethodPost, "/issues/1/comments", object{"body": "remark"})
+	owner.sendJSON(http.MethodPatch, "/issues/2", object{"assignees": []string{"dana"}})
+	dana.sendJSON(http.MethodPost, "/issues", object{"title": "question"})
+	dana.baseURL = "http://" + gitea.Address() + "/api/v1"
+	dana.sendJSON(http.MethodPatch, "/user/settings", object{"full_name": "Dana Weiss"})
+
+	opened := openConnector(t, "http://"+gitea.Address(), formatGiteaEntry(gitea))
+	assert.ElementsMatch(t, []string{"1", "2", "4"}, conformance.SearchIDs(t, opened, `participants:"Dana Weiss"`))
+}
+
 func TestMigratedGiteaIssueIsFoundByItsAuthor(t *testing.T) {
 	gitea := testserver.StartGitea(t, nil)
 	gitea.RestoreRepository("migrated", "- {number: 1, poster_id: 7, poster_name: dana, title: Invoice, state: open, created: 2024-03-01T08:00:00Z}")

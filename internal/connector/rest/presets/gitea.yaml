@@ -6,7 +6,7 @@ max_page_size: 50
 description: the issues and pull requests of the Gitea repository {owner}/{repository}, with their comments
 # A migrated repository has numbers that do not follow the times.
 ordered_by: -time
-not_searched: earlier versions of edited texts, and the commits and files of pull requests
+not_searched: earlier versions of edited texts, reactions, tracked time, projects, dependencies, and the branches, commits and files of pull requests
 null_keys: none
 request:
   credentials_check: none
@@ -36,6 +36,8 @@ response:
     status: state
     author: user.login
     assignee: assignees.#.login
+    # A site can show these names in place of the logins.
+    full_name: [user.full_name, assignees.#.full_name]
     label: labels.#.name
     milestone: milestone.title
     time: created_at
@@ -46,7 +48,7 @@ details:
   comments:
     path: /api/v1/repos/{owner}/{repository}/issues/{row.id}/comments
     if: comments
-    fields: {comment_text: "#.body", comment_author: "#.user.login"}
+    fields: {comment_text: "#.body", comment_author: "#.user.login", full_name: ["#.user.full_name"]}
     attachments: "#.assets|@flatten"
   reviews:
     path: /api/v1/repos/{owner}/{repository}/pulls/{row.id}/reviews
@@ -55,7 +57,10 @@ details:
     total: header:X-Total-Count
     # The total includes the reviews that other users have not submitted.
     total_is_estimate: true
-    fields: {comment_text: "#.body", comment_author: '#(state!="REQUEST_REVIEW")#.user.login'}
+    fields:
+      comment_text: "#.body"
+      comment_author: '#(state!="REQUEST_REVIEW")#.user.login'
+      full_name: ['#(state!="REQUEST_REVIEW")#.user.full_name']
     unsearchable: {comments on lines of code: "#(comments_count>0)"}
   # The list of reviews keeps the first text of each. Without a page number, Gitea returns the whole timeline.
   timeline:
@@ -67,9 +72,10 @@ details:
     attachment_lists: {path: "/api/v1/repos/{owner}/{repository}/issues/comments/{parent.id}/assets", ids: '#(type=="review")#.id'}
 attachments: {path: "/attachments/{attachment.id}", id: uuid, size: size}
 record: {path: "/api/v1/repos/{owner}/{repository}/issues/{row.id}"}
-participants: [author, assignee, comment_author]
+participants: [author, assignee, comment_author, full_name]
 fields:
   comment_text: {type: text}
+  full_name: {type: keyword}
   comment_author: {type: keyword}
   subject: {type: text}
   text: {type: text}

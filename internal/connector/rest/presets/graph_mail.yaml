@@ -18,7 +18,7 @@ request:
     Prefer: outlook.body-content-type="text", IdType="ImmutableId"
   query:
     $select: &properties
-      subject,body,from,sender,replyTo,toRecipients,ccRecipients,bccRecipients,internetMessageId,internetMessageHeaders,receivedDateTime,hasAttachments,categories
+      subject,body,from,sender,replyTo,toRecipients,ccRecipients,bccRecipients,internetMessageId,internetMessageHeaders,receivedDateTime,hasAttachments,categories,microsoft.graph.eventMessage/location
     # hasAttachments is false for a message whose attachments are all inline.
     $expand: &expansion attachments($select=id,name,contentType,size)
     $filter: "{filter}"
@@ -73,6 +73,8 @@ response:
     other_parties_name: "@graph_parties.other_parties_name"
     message_id: internetMessageId
     categories: [categories]
+    # Only an invitation, a cancellation or a response has a location.
+    location: [location.displayName, location.address.@values]
     time: receivedDateTime
 details:
   attachments:
@@ -116,6 +118,7 @@ checks:
 participants: [other_parties, other_parties_name]
 fields:
   categories: {type: text}
+  location: {type: text}
   other_parties: {type: keyword}
   other_parties_name: {type: text}
   bcc: {type: keyword}

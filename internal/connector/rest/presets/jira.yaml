@@ -7,7 +7,7 @@ max_cursor_bytes: 256
 # Jira refuses JQL without a restriction.
 variables: {scope: project IS NOT EMPTY}
 description: the Jira issues that match {scope}, with their comments, that the account may browse
-not_searched: archived issues, the history of changes, and the text of linked items
+not_searched: archived issues, the history of changes, watchers, and the text of parents, subtasks and linked items
 required_members: summary,description,project,issuetype,status,priority,reporter,assignee,labels,created,updated,comment,attachment
 null_keys: none
 request:
@@ -19,6 +19,8 @@ request:
     maxResults: "{limit}"
     nextPageToken: "{cursor}"
     fields: "*all"
+    # A stored text has only the account id of a mentioned person.
+    expand: renderedFields
     includeArchivedProjects: true
     # Without this, Jira leaves out a field that it fails to load.
     failFast: true
@@ -80,18 +82,22 @@ response:
     creator: fields.creator.displayName
     environment: fields.environment
     custom_text: ["fields|@jira_custom_values"]
+    mention: ["renderedFields|@jira_mentions"]
     other_text: [fields.components.#.name, fields.versions.#.name, fields.fixVersions.#.name, fields.resolution.name, fields.security.name]
     time: fields.created
     updated: fields.updated
 details:
   comments:
     path: /rest/api/2/issue/{row.id}/comment
-    query: {startAt: "{offset}", maxResults: 5000}
+    query: {startAt: "{offset}", maxResults: 5000, expand: renderedBody}
     # A search result holds a limited number of comments.
     embedded: fields.comment
     rows: comments
     total: total
-    fields: {comment_text: comments.#.body, comment_author: comments.#.author.displayName}
+    fields:
+      comment_text: comments.#.body
+      comment_author: comments.#.author.displayName
+      mention: ["comments.#.renderedBody|@jira_mentions"]
   worklog:
     path: /rest/api/2/issue/{row.id}/worklog
     query: {startAt: "{offset}", maxResults: 5000}
@@ -100,6 +106,7 @@ details:
     rows: worklogs
     total: total
     fields: {comment_text: worklogs.#.comment, comment_author: worklogs.#.author.displayName}
+    unsearchable: {names mentioned in work logs: 'worklogs.#(comment%"*[~*")'}
 attachments:
   path: /rest/api/2/attachment/content/{attachment.id}
   query: {redirect: false}
@@ -115,6 +122,7 @@ checks:
 participants: [author, assignee, comment_author, creator]
 fields:
   creator: {type: keyword}
+  mention: {type: text}
   environment: {type: text}
   custom_text: {type: text}
   other_text: {type: text}

@@ -8,7 +8,7 @@ description:
   - the issues of the Redmine project {project}, with their notes, that the account may view
   - the issues of all Redmine projects that are not archived, with their notes, that the account may view
 ordered_by: id
-not_searched: earlier values of changed fields, time entries, and associated revisions
+not_searched: earlier values of changed fields, time entries, associated revisions, watchers, and the subjects of subtasks and related issues
 null_keys: none
 request:
   path: /issues.json

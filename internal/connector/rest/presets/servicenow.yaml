@@ -7,7 +7,7 @@ variables: {table: incident, scope: ""}
 description:
   - the records of the ServiceNow table {table} that match {scope}, with their comments and work notes, that the account may read
   - the records of the ServiceNow table {table}, with their comments and work notes, that the account may read
-not_searched: attachments, archived records, related lists, and encrypted columns whose key the account lacks
+not_searched: attachments, archived records, related lists, catalog variables, the emails and earlier values in the activity stream, and encrypted columns whose key the account lacks
 null_keys: none
 request:
   credentials_check: none

@@ -31,7 +31,9 @@ func (p *prober) checkSample(pages []*page) (records []record.Record) {
 	ids := listIDs(pages)
 	p.report.SampleRowCount = len(ids)
 	p.checkPageSize(pages)
-	p.checkCursors(pages)
+	if !p.capabilities.AppliesWholeFilter { // No token holds the cursors of a gateway's sample. `check --gateway` examines those of its source.
+		p.checkCursors(pages)
+	}
 	p.checkIDs(ids)
 	maxRowBytes := 0
 	for _, received := range pages {

@@ -3,9 +3,11 @@ package check
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -29,6 +31,8 @@ func (transport) Reserve(int) error { return nil }
 
 func (transport) Release(int) {}
 
+func (transport) CountRequest() {}
+
 func (transport) LimitRetainedBytes(byteCount int) int { return byteCount }
 
 // streamStart is the beginning of a stream.
@@ -39,17 +43,25 @@ type streamStart struct {
 	isComplete  bool
 }
 
+func (p *prober) openReader(ctx context.Context, definition *stream.Definition) (site.BatchSource, error) {
+	if site.FindMember(p.connector) == nil {
+		return stream.NewReader(definition, transport{p.policy}, iterator.Start{})
+	}
+	dispatcher := site.NewDispatcher(ctx, site.Options{Linger: time.Nanosecond})
+	return dispatcher.NewReader(site.ReaderOptions{Definition: definition, Account: transport{}}), nil
+}
+
 // readStream reads the first rows that the source sends for filter, with all the guards of the engine.
 func (p *prober) readStream(ctx context.Context, filter query.Filter, order source.Order) (_ streamStart, err error) {
 	defer stream.RecoverPanic(&err)
 	definition := plan.DefineStream(p.connector, filter, plan.ListMethods(p.connector, order)[0])
 	definition.SetFilters(definition.Pushed, filter, plan.CompileOnce(filter))
-	reader, err := stream.NewReader(definition, transport{p.policy}, iterator.Start{})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, err := p.openReader(ctx, definition)
 	if err != nil {
 		return streamStart{}, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	start := streamStart{matchingIDs: map[string]bool{}}
 	for range streamBatchCount {
 		batch, err := reader.Next(ctx, iterator.Demand{MinRowCount: int64(start.rowCount + min(streamBatchRows, definition.Window))})

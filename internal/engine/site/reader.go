@@ -47,6 +47,8 @@ type ReaderOptions struct {
 	Locators []string
 	// Overlays apply after that of the member.
 	Overlays []Overlay
+	// NeedsAcceptedFormats is that of Stream.
+	NeedsAcceptedFormats bool
 }
 
 type readerState uint8
@@ -75,6 +77,8 @@ type Reader struct {
 	// start and progress follow the batches that have arrived.
 	start    iterator.Start
 	progress iterator.Progress
+	// acceptedFormats is that of the last frame that had any.
+	acceptedFormats []source.StreamFormat
 }
 
 // FindMember returns the site of connector, or nil if it is read directly.
@@ -136,6 +140,13 @@ func (r *Reader) IsPending() bool {
 	return r.state == statePending
 }
 
+// ListAcceptedFormats returns the latest Frame.AcceptedFormats.
+func (r *Reader) ListAcceptedFormats() []source.StreamFormat {
+	r.dispatcher.mutex.Lock()
+	defer r.dispatcher.mutex.Unlock()
+	return r.acceptedFormats
+}
+
 // Next returns the next batch, whose ByteCount the caller releases. A *source.Error is final. After any other error the call
 // can be repeated. Unless the Dispatcher flushes by itself, Next sends nothing: Prepare and a flush precede it.
 func (r *Reader) Next(ctx context.Context, demand iterator.Demand) (*iterator.Batch, error) {
@@ -186,6 +197,7 @@ func (r *Reader) buildStream(filterIndex int) Stream {
 		Method: definition.Method, Window: definition.Window, Start: r.start, Demand: demand, Locators: r.options.Locators,
 		OmitsContent: definition.OmitsContent, ReadsSequentially: definition.Capabilities.ReadsSequentially,
 		Class: r.options.Class, HasTimedOut: r.options.HasTimedOut, Rules: definition.Rules,
+		NeedsAcceptedFormats: r.options.NeedsAcceptedFormats,
 		MaxRetainedBytes:     r.options.Account.LimitRetainedBytes(definition.GetMaxRetainedBytes()),
 		MaxContinuationBytes: definition.MaxContinuationBytes,
 	}
@@ -218,6 +230,9 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 	}
 	if checkpoint, isFound := frame.Checkpoints.GetContinuation(batch.RowCount); isFound {
 		r.start.Continuation = checkpoint.Continuation
+	}
+	if len(frame.AcceptedFormats) > 0 {
+		r.acceptedFormats = frame.AcceptedFormats
 	}
 	r.start.RowCount += int64(batch.RowCount)
 	r.start.NeedsReversal = r.start.NeedsReversal && len(batch.Matches) == 0

@@ -115,6 +115,8 @@ type Stream struct {
 	// StreamFormat is zero until a reply has stated it. A gateway whose source no longer has that format, or no longer
 	// allows Rules, reports source_reconfigured.
 	StreamFormat source.StreamFormat
+	// NeedsAcceptedFormats asks for Frame.AcceptedFormats. A gateway that relays a stream holds only a hash of its StreamFormat.
+	NeedsAcceptedFormats bool
 	stream.Rules
 }
 
@@ -131,6 +133,8 @@ type Frame struct {
 	// StreamFormat and Scopes are those in which Batch was read.
 	StreamFormat source.StreamFormat
 	Scopes       []string
+	// AcceptedFormats lists the values of Stream.StreamFormat with which the gateway would have sent Batch too.
+	AcceptedFormats []source.StreamFormat
 	// End makes this the last frame of its stream. A reply that lacks it was cut off.
 	End *StreamEnd
 }

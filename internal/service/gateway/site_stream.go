@@ -128,6 +128,7 @@ func (s *siteStream) openReader() (err error) {
 		s.reader = s.reply.relay.NewReader(site.ReaderOptions{
 			Definition: s.definition, Start: s.start, Account: &s.transport, Policy: s.policy, Class: s.asked.Class,
 			HasTimedOut: s.asked.HasTimedOut, Locators: s.asked.Locators, Overlays: s.asked.Overlays, Profile: &s.work,
+			NeedsAcceptedFormats: s.asked.NeedsAcceptedFormats || s.format&innerFormatFlag != 0,
 		})
 	case len(s.asked.Locators) > 0:
 		s.reader = &locatorReader{definition: s.definition, transport: &s.transport, locators: s.asked.Locators}
@@ -175,6 +176,9 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	defer s.Release(batch.ByteCount)
 	frame := s.reply.request.NewBatchFrame(s.index, batch)
 	frame.StreamFormat, frame.Batch.ByteCount = s.format, 0
+	if s.asked.NeedsAcceptedFormats && s.isFormatChecked {
+		frame.AcceptedFormats = s.listAcceptedFormats()
+	}
 	// The node's entry may have been printed before the source lost its ranges, or by a release without the declaration.
 	frame.Batch.IsUnverified = batch.IsUnverified || s.upstream.capabilities.IsUnverified ||
 		s.asked.UsesContract && s.definition.Class == iterator.ClassUnordered && s.isWrapped

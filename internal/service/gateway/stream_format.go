@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -23,7 +24,11 @@ const (
 	innerFormatFlag source.StreamFormat = 8
 )
 
-const streamHashShift = 4
+const (
+	streamHashShift = 4
+	// maxAcceptedFormats bounds site.Frame.AcceptedFormats, which each nested gateway multiplies by the number of classes.
+	maxAcceptedFormats = 256
+)
 
 // hashSettings returns the hash of the settings that the rows of the stream depend on.
 func (s *siteStream) hashSettings() uint64 {
@@ -61,9 +66,10 @@ func appendCursorSettings(description []byte, definition *stream.Definition) []b
 	return description
 }
 
-// computeStreamFormat returns the format of the stream that s has read. That is s.format if the stream has it.
-func (s *siteStream) computeStreamFormat(inner source.StreamFormat) source.StreamFormat {
-	definition, pinned := s.definition, s.format
+// listStreamFormats returns the formats that the stream of s has for a position with the class and the flags of pinned. The first is
+// that of a new position.
+func (s *siteStream) listStreamFormats(pinned, inner source.StreamFormat) (formats []source.StreamFormat) {
+	definition := s.definition
 	method, orderName := definition.Method, "source "+definition.Ordering.String()
 	if definition.Order != source.OrderSource {
 		orderName = "time"
@@ -82,15 +88,35 @@ func (s *siteStream) computeStreamFormat(inner source.StreamFormat) source.Strea
 	if s.asked.UsesContract && method.Class != iterator.ClassSeekable {
 		description = appendCursorSettings(description, definition)
 	}
-	scopes := definition.Capabilities.SettingHashes.ListScopes()
-	if len(scopes) == 0 || pinned == format|hashDescription(description) { // A stream that began without a scope keeps its format.
-		return format | hashDescription(description)
+	for _, scope := range definition.Capabilities.SettingHashes.ListScopes() {
+		formats = append(formats, format|hashDescription(fmt.Appendf(slices.Clip(description), " scope %d", scope)))
 	}
-	formats := make([]source.StreamFormat, len(scopes))
-	for index, scope := range scopes {
-		formats[index] = format | hashDescription(fmt.Appendf(slices.Clip(description), " scope %d", scope))
+	return append(formats, format|hashDescription(description)) // A stream that began without a scope keeps its format.
+}
+
+// listInnerFormats returns the format that the source has reported, which may be zero, and the others that it accepts.
+func (s *siteStream) listInnerFormats() []source.StreamFormat {
+	formats := []source.StreamFormat{0}
+	if s.definition.FormatPin != nil {
+		formats[0] = s.definition.FormatPin.Load()
 	}
-	return formats[max(slices.Index(formats, pinned), 0)]
+	if relayed, isRelayed := s.reader.(*site.Reader); isRelayed {
+		formats = append(formats, relayed.ListAcceptedFormats()...)
+	}
+	return formats
+}
+
+// listAcceptedFormats returns site.Frame.AcceptedFormats.
+func (s *siteStream) listAcceptedFormats() (formats []source.StreamFormat) {
+	for _, inner := range s.listInnerFormats() {
+		for class := range classMask + 1 {
+			formats = append(formats, s.listStreamFormats(class|innerFormatFlag, inner)...)
+		}
+		if formats = slices.Compact(formats); len(formats) >= maxAcceptedFormats {
+			break
+		}
+	}
+	return formats
 }
 
 // hashDescription returns the bits of a source.StreamFormat from streamHashShift on.
@@ -103,16 +129,22 @@ func hashDescription(description []byte) source.StreamFormat {
 // Unless isRequired, it defers both until the source has reported its format: a batch without rows may follow no read, or only
 // one in the opposite order, which reports none.
 func (s *siteStream) checkStreamFormat(isRequired bool) error {
-	var inner source.StreamFormat
-	if s.definition.FormatPin != nil {
-		inner = s.definition.FormatPin.Load()
-	}
-	mayOmitInner := s.upstream.capabilities.MayOmitStreamFormat
-	lacksInner := inner == 0 && (s.format&innerFormatFlag != 0 || s.format == 0 && !mayOmitInner)
-	if s.isFormatChecked || lacksInner && (!isRequired || mayOmitInner) {
+	if s.isFormatChecked {
 		return nil
 	}
-	actual := s.computeStreamFormat(inner)
+	innerFormats := s.listInnerFormats()
+	mayOmitInner := s.upstream.capabilities.MayOmitStreamFormat
+	lacksInner := innerFormats[0] == 0 && (s.format&innerFormatFlag != 0 || s.format == 0 && !mayOmitInner)
+	if lacksInner && (!isRequired || mayOmitInner) {
+		return nil
+	}
+	actual := s.format
+	isPinned := func(inner source.StreamFormat) bool {
+		return slices.Contains(s.listStreamFormats(s.format, inner), s.format)
+	}
+	if s.format == 0 || !slices.ContainsFunc(innerFormats, isPinned) {
+		actual = s.listStreamFormats(s.format, innerFormats[0])[0]
+	}
 	if err := s.format.CheckReply(actual); err != nil {
 		return err
 	}

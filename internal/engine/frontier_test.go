@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -350,4 +351,40 @@ func TestSourcesWithoutAMatchPassThroughTheWindowInFewRoundTrips(t *testing.T) {
 		require.Equal(t, api.StopEnd, page.StopReason)
 		require.LessOrEqual(t, time.Since(start), 3*latency)
 	})
+}
+
+// coveringSource reports a stream format, as a REST source does for the partitions that its ranges cover.
+type coveringSource struct {
+	*testSource
+	format source.StreamFormat
+}
+
+func (s *coveringSource) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if err := request.ReportStreamFormat(s.format); err != nil {
+		return source.Cursor{}, err
+	}
+	request.ReplyStreamFormat = nil
+	return s.testSource.FetchPage(ctx, request, yield)
+}
+
+func TestFrontierKeepsAStreamFormatThatAKeyDependsOn(t *testing.T) {
+	t.Parallel()
+	for _, sourceCount := range []int{3, 700} {
+		sources := federationShape{sourceCount: sourceCount, rowCount: 6 * sourceCount, hasEqualSizes: true}.generate(newRandom(1))
+		covering := &coveringSource{testSource: sources[1], format: 1}
+		covering.capabilities.ReportsStreamFormat, covering.capabilities.MayOmitStreamFormat = true, true
+		node := newCatalogEngine(t, sources, updateCatalog(t, nil, sources))
+		node.sourcesByName[covering.name].Connector = covering
+		request := startWithFrontier(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(1)})
+		_, request = readPages(t, node, request, 2)
+		covering.format, request.PageSize = 2, new(api.MaxPageSize)
+		var err error
+		for err == nil && request.PageToken != "" {
+			var page *Page
+			if page, err = search(t, node, request); err == nil {
+				request.PageToken = page.NextPageToken
+			}
+		}
+		requireSourceFailure(t, err, covering.name, api.SourceReconfigured)
+	}
 }

@@ -13,7 +13,9 @@ func (w *openedWalk) renewPlan(index int) error {
 		return nil
 	}
 	hasFileMemory := walkPlan.Sources[index].MaxFileMemoryBytes <= bound.capabilities.MaxFileMemoryBytes
-	if hasFileMemory && walkPlan.CheckSource(index, bound.Connector, &bound.capabilities) == nil {
+	pinnedSettings := walkPlan.Sources[index].GatewaySettings
+	hasGatewaySettings := pinnedSettings == "" || pinnedSettings == bound.capabilities.GatewaySettings
+	if hasFileMemory && hasGatewaySettings && walkPlan.CheckSource(index, bound.Connector, &bound.capabilities) == nil {
 		return nil
 	}
 	candidates, err := walkPlan.ListRenewals(index, bound.Connector, w.token.State.IsRepositioned)

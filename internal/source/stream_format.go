@@ -35,3 +35,9 @@ func (r *PageRequest) ReportStreamFormat(actual StreamFormat) error {
 	}
 	return r.StreamFormat.CheckReply(actual)
 }
+
+// KeyNeedsStreamFormat reports whether a position that is only a key still depends on the StreamFormat. The order of ids does not
+// concern it, and GatewaySettings stands for the format of a gateway.
+func (c *Capabilities) KeyNeedsStreamFormat() bool {
+	return c.MayOmitStreamFormat || c.ReportsStreamFormat && c.AppliesWholeFilter && c.GatewaySettings == ""
+}

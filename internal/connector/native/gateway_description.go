@@ -35,6 +35,8 @@ type GatewayDescription struct {
 	// RangeByOrdering has an element for each ordering in which the source can seek.
 	RangeByOrdering map[string]GatewayRange `json:"ranges,omitempty" yaml:"ranges,omitempty,flow"`
 	Paging          *GatewayPaging          `json:"paging,omitempty" yaml:"paging,omitempty,flow"`
+	// Settings is source.Capabilities.GatewaySettings.
+	Settings string `json:"settings,omitempty" yaml:"settings,omitempty"`
 	// StreamsPages and MarkerPageSize stand for Paging in earlierProtocol: the source has a MaxLimit, and this MaxPageSize.
 	MarkerPageSize int  `json:"marker_page_size,omitempty" yaml:"marker_page_size,omitempty"`
 	StreamsPages   bool `json:"streams_pages,omitempty" yaml:"streams_pages,omitempty"`
@@ -119,7 +121,7 @@ func (d *GatewayDescription) applyTo(capabilities *source.Capabilities, settings
 	capabilities.MaxFileMemoryBytes = d.MaxFileMemoryBytes
 	capabilities.FileLimit = d.FileLimit
 	capabilities.Notices = d.Notices
-	capabilities.ClosedFields = d.ClosedFields
+	capabilities.ClosedFields, capabilities.GatewaySettings = d.ClosedFields, d.Settings
 	if d.StreamsPages {
 		capabilities.MaxLimit = capabilities.MaxPageSize
 	}
@@ -180,6 +182,9 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 	}
 	if c.description.Protocol == earlierProtocol {
 		current = editDescription(current, (*GatewayDescription).convertToEarlierProtocol)
+	}
+	if c.description.Settings == "" {
+		current = editDescription(current, func(d *GatewayDescription) { d.Settings = "" })
 	}
 	if c.description.NullKeys == "" && !c.description.IsUnverified {
 		current = removeContract(current)

@@ -69,6 +69,10 @@ type Source struct {
 	// match, and before token format 4.
 	MaxFileMemoryBytes int
 	ContentLimits
+	// GatewaySettings is that of the Profile, in a time order that uses the catalog.
+	GatewaySettings string
+	// OmitsStreamFormat is true if a token with a catalog and a frontier needs none for this source.
+	OmitsStreamFormat bool
 	// IsCurrent is true if the catalog shows that the source is configured as it was planned. It saves the checks of that.
 	IsCurrent bool
 	// HasLostRanges is true if the configuration now forbids the ranges of Method. A token does not hold it.
@@ -119,6 +123,7 @@ func (p *Plan) buildSource(input Input) Source {
 	if !p.IsFormat1 {
 		common.KeyRules, common.ScopeHash = selectKeyRules(supportsPreciseTimes(&capabilities)), hashScope(&capabilities)
 	}
+	common.OmitsStreamFormat = !capabilities.KeyNeedsStreamFormat()
 	filters := p.splitQuery(&common, input.Connector, capabilities.ConjunctionsOnly)
 	common.IsEmpty = filters.pushed.Kind == query.KindFalse || filters.residual.Kind == query.KindFalse
 	common.IsFiltered = filters.residual.Kind != query.KindTrue
@@ -239,7 +244,7 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 	definition.Capabilities.ReadsSequentially = definition.Capabilities.ReadsSequentially || p.ReadsSequentially
 	definition.Window = planned.Window
 	if definition.Capabilities.AppliesWholeFilter {
-		definition.PinnedSchema = planned.Schema
+		definition.PinnedSchema, definition.GatewaySettings = planned.Schema, planned.GatewaySettings
 		definition.MaxContinuationBytes = iterator.GetMaxBytes(planned.Method, iterator.DetailFull, planned.MaxCursorBytes, planned.MaxIDBytes)
 	}
 	definition.SourceCount = len(p.Sources)

@@ -31,6 +31,9 @@ type Profile struct {
 	ExtraRowCost    int               `json:"extra_row_cost,omitempty"`
 	IsSortable      bool              `json:"sortable,omitempty"`
 	HasPreciseTimes bool              `json:"precise_times,omitempty"`
+
+	GatewaySettings      string `json:"gateway_settings,omitempty"`
+	KeyNeedsStreamFormat bool   `json:"key_needs_stream_format,omitempty"`
 }
 
 type profileField struct {
@@ -70,6 +73,7 @@ func NewProfile(connector source.Connector) *Profile {
 		ScopeHash: hashScope(&capabilities), ExtraRowCost: max(capabilities.RowCost-1, 0),
 		IsSortable:      capabilities.Sortable,
 		HasPreciseTimes: supportsPreciseTimes(&capabilities), FileLimit: normalizeFileLimit(capabilities.FileLimit),
+		GatewaySettings: capabilities.GatewaySettings, KeyNeedsStreamFormat: capabilities.KeyNeedsStreamFormat(),
 	}
 	for _, field := range capabilities.Schema {
 		profile.Fields = append(profile.Fields,
@@ -236,6 +240,9 @@ func (r *Restorer) RestoreSource(planned *Source, profile *Profile, choice Choic
 		ValueByField: profile.ValueHashes, PushdownByField: profile.PushdownHashes,
 	})
 	planned.restoreFilter(profile, choice)
+	if planned.OmitsStreamFormat = !profile.KeyNeedsStreamFormat; method.WalkOrder != source.OrderSource && isSeekable(planned.Method) {
+		planned.GatewaySettings = profile.GatewaySettings
+	}
 	return true
 }
 

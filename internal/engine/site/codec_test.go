@@ -66,7 +66,7 @@ func TestVersionChangesWithTheLayout(t *testing.T) {
 		Frame   Frame
 	}]())
 	require.NoError(t, err)
-	require.Equal(t, "3 b36c0fb948ebb8e5", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
+	require.Equal(t, "3 01b2803001b6f892", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
 		"if a release has this version, raise it; then store the new hash")
 }
 

@@ -199,7 +199,7 @@ func (r *Reader) buildStream(filterIndex int) Stream {
 		Class: r.options.Class, HasTimedOut: r.options.HasTimedOut, Rules: definition.Rules,
 		NeedsAcceptedFormats: r.options.NeedsAcceptedFormats,
 		MaxRetainedBytes:     r.options.Account.LimitRetainedBytes(definition.GetMaxRetainedBytes()),
-		MaxContinuationBytes: definition.MaxContinuationBytes,
+		MaxContinuationBytes: definition.MaxContinuationBytes, GatewaySettings: definition.GatewaySettings,
 	}
 	if r.member.Overlay != nil {
 		built.Overlays = append([]Overlay{*r.member.Overlay}, built.Overlays...)

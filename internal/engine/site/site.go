@@ -117,6 +117,8 @@ type Stream struct {
 	StreamFormat source.StreamFormat
 	// NeedsAcceptedFormats asks for Frame.AcceptedFormats. A gateway that relays a stream holds only a hash of its StreamFormat.
 	NeedsAcceptedFormats bool
+	// GatewaySettings is that of stream.Definition. The gateway reports source_reconfigured if it has others.
+	GatewaySettings string
 	stream.Rules
 }
 

@@ -38,6 +38,8 @@ type Definition struct {
 	// pinned them, and MaxContinuationBytes is the space that its token reserves.
 	PinnedSchema         query.Schema
 	MaxContinuationBytes int
+	// GatewaySettings, if set, is the source.Capabilities.GatewaySettings that the walk has pinned.
+	GatewaySettings string
 	// ScopeLog, if set, receives the scopes of the replies.
 	ScopeLog *source.ScopeLog
 }

@@ -62,7 +62,9 @@ func (t *Token) measureCatalogReserve() int {
 	for index := range t.Plan.Sources {
 		switch planned := &t.Plan.Sources[index]; getDefaultRole(planned) {
 		case roleAhead:
-			width += coarseBoundWidth
+			if width += coarseBoundWidth; !planned.OmitsStreamFormat {
+				width += streamFormatWidth
+			}
 		case roleOwn:
 			tightWidth += tightSizing.getWidth(order, planned)
 			worstWidth += worstSizing.getMinimalWidth(order, planned)

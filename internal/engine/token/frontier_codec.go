@@ -117,9 +117,28 @@ func (c *stateCodec) codeFrontier(state *merge.State) {
 	for _, index := range c.frontier.listSources(roleOwn) {
 		c.codeSourceAt(state, index)
 	}
+	c.codeFrontierFormats(state)
 	if c.Reader != nil {
 		c.readBounds(state)
 		c.startSources(state, rowsPerMatch)
+	}
+}
+
+// codeFrontierFormats writes or reads the stream formats of the sources that have only a bound, and whose keys depend
+// on them.
+func (c *stateCodec) codeFrontierFormats(state *merge.State) {
+	for index, each := range c.frontier.roles {
+		if each > roleBehind || c.plan.UsesCatalog && c.plan.Sources[index].OmitsStreamFormat {
+			continue
+		}
+		current := &state.Sources[index]
+		format := current.StreamFormat
+		if !current.HasRemainingRows() {
+			format = 0
+		}
+		if c.codeStreamFormat(&format); c.Reader != nil {
+			current.StreamFormat = format
+		}
 	}
 }
 

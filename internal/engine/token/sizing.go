@@ -92,7 +92,6 @@ func getFixedTurnSlotWidth(planned *plan.Source) int {
 
 // getWindowSlotWidth is the slot of a source in a walk with merge.Plan.HasWindow, which holds its whole state.
 func getWindowSlotWidth(planned *plan.Source) int {
-	const streamFormatWidth = 22
 	return worstSizing.getMinimalWidth(api.OrderInterleave, planned) + slotSizing.getSlotWidth(planned) + streamFormatWidth
 }
 

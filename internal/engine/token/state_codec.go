@@ -22,6 +22,8 @@ const (
 	// A spacing is stored as a float32 without its sign, with 6 bits of its exponent and 6 of its mantissa.
 	spacingWidth, spacingShift = 12, 17
 
+	streamFormatWidth = 2 + source.StreamFormatWidth
+
 	maxRowOffset = 1<<50 - 2
 )
 

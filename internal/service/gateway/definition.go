@@ -162,7 +162,7 @@ func (s *siteStream) define(ctx context.Context, asked *site.Filter, filters *fi
 	}
 	s.definition = defineStream(method, s.wrapping.IsGuarded)
 	s.adoptWindow()
-	return nil
+	return s.checkEntrySettings()
 }
 
 func (s *siteStream) checkCapabilities() *source.Error {

@@ -185,6 +185,13 @@ func formatSourceName(index int) string {
 // newEngine returns an engine over the entries, whose sources it names a, b and so on.
 func newEngine(t testing.TB, entries ...string) *engine.Engine {
 	t.Helper()
+	node, err := engine.New(newEngineOptions(t, entries...))
+	require.NoError(t, err)
+	return node
+}
+
+func newEngineOptions(t testing.TB, entries ...string) engine.Options {
+	t.Helper()
 	keys, err := token.ParseKeyRing([]byte(tokenKey))
 	require.NoError(t, err)
 	metrics := prometheus.NewRegistry()
@@ -196,9 +203,7 @@ func newEngine(t testing.TB, entries ...string) *engine.Engine {
 			Policy: scheduler.New(subject.Settings, source.Environment{FleetSize: 1, Timeout: time.Minute}, policyMetrics),
 		})
 	}
-	node, err := engine.New(options)
-	require.NoError(t, err)
-	return node
+	return options
 }
 
 // walk is a client's position in a search.

@@ -38,7 +38,17 @@ func (s *siteStream) hashSettings() uint64 {
 		return 0
 	}
 	sum := hashes.HashStream(definition.Order, definition.Ordering)
-	names := query.And(definition.Pushed, definition.Residual).ListFields()
+	for _, name := range s.listFilterFields() {
+		if name != definition.Ordering.Field { // sum covers the key, on which only some requests of a walk have a predicate.
+			sum += hashes.ValueByField[name]
+		}
+	}
+	return sum
+}
+
+// listFilterFields returns the fields of the source that the filter reads, also through an alias of the node's entry.
+func (s *siteStream) listFilterFields() []string {
+	names := query.And(s.definition.Pushed, s.definition.Residual).ListFields()
 	for _, added := range slices.Backward(s.asked.Overlays) {
 		for _, alias := range added.Aliases {
 			if index := slices.Index(names, alias.Name); index >= 0 {
@@ -46,12 +56,7 @@ func (s *siteStream) hashSettings() uint64 {
 			}
 		}
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if name != definition.Ordering.Field { // sum covers the key, on which only some requests of a walk have a predicate.
-			sum += hashes.ValueByField[name]
-		}
-	}
-	return sum
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // appendCursorSettings appends what else gives the cursors of definition their meaning, unless a key or a keyset proves the position.

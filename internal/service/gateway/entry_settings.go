@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A token with a frontier has no space for the source.StreamFormat of each source. The printed entry therefore holds
+// the hashes of the settings on which a key depends, the node's catalog pins them, and each stream sends them back.
+
+// streamSettingsName is the name of the hash that applies to every filter. No field has this name.
+const streamSettingsName = "*"
+
+func formatSettingHash(hash uint64) string {
+	if hash == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%08x", uint32(hash^hash>>32))
+}
+
+// hashKeySettings returns the hash of the settings that decide the keys of a time order in scope.
+func (u *upstream) hashKeySettings(scope uint64) string {
+	capabilities := &u.capabilities
+	return formatSettingHash(xxh3.Hash(fmt.Appendf(nil, "%q %d %d %q",
+		plan.GetPositionFormat(capabilities, iterator.Method{Class: iterator.ClassSeekable}),
+		capabilities.SettingHashes.HashStream(source.OrderOldest, source.Ordering{}), scope, capabilities.GatewaySettings)))
+}
+
+func (u *upstream) listScopes() []uint64 {
+	if scopes := u.capabilities.SettingHashes.ListScopes(); len(scopes) > 0 {
+		return scopes
+	}
+	return []uint64{0}
+}
+
+// formatSettings returns source.Capabilities.GatewaySettings for the entry of u. It is empty if they do not decide
+// whether a key is valid.
+func (u *upstream) formatSettings() string {
+	if !u.capabilities.Sortable || u.capabilities.KeyNeedsStreamFormat() {
+		return ""
+	}
+	hashes := url.Values{streamSettingsName: {u.hashKeySettings(u.listScopes()[0])}}
+	for _, field := range u.capabilities.Schema {
+		if hash := u.capabilities.SettingHashes.HashField(field.Name, false); hash != 0 {
+			hashes.Set(field.Name, formatSettingHash(hash))
+		}
+	}
+	return hashes.Encode()
+}
+
+// checkEntrySettings returns a source_reconfigured error if a setting that the stream depends on differs from the entry
+// that the walk has pinned.
+func (s *siteStream) checkEntrySettings() error {
+	if s.asked.GatewaySettings == "" {
+		return nil
+	}
+	target := s.upstream
+	pinned, err := url.ParseQuery(s.asked.GatewaySettings)
+	isPinnedScope := func(scope uint64) bool { return target.hashKeySettings(scope) == pinned.Get(streamSettingsName) }
+	isChangedField := func(name string) bool {
+		return formatSettingHash(target.capabilities.SettingHashes.HashField(name, false)) != pinned.Get(name)
+	}
+	if err != nil || !slices.ContainsFunc(target.listScopes(), isPinnedScope) ||
+		slices.ContainsFunc(s.listFilterFields(), isChangedField) {
+		return source.Errorf(api.SourceReconfigured, "its settings differ from those in the entry that the search has pinned; "+
+			"undo the change, or replace the entry with the one that --print-sources prints, run `fedsearch catalog` and restart the source")
+	}
+	s.definition.GatewaySettings = target.capabilities.GatewaySettings // A further gateway checks its own.
+	return nil
+}

@@ -33,3 +33,13 @@ if it would need more than four scans.
 ## The load file
 A production is derived from an ordinary export with originals, so resuming, repeats, the identity checks of originals and catch-up exist once. Natives are hard links to the originals. One `syncfs` for each
 checkpoint replaces two `fsync` calls for each document. Readers disagree on whether a doubled `þ` is an escape, so a value's `þ` is written as `Þ`, which a search treats as the same letter.
+
+## The guide on real servers
+A model that had built none of this followed [the guide](../../docs/matter.md) on 5,681 planted rows in nine sources: PostgreSQL, OpenSearch, MinIO and Gitea read directly, and MariaDB, a directory and
+three Dovecot accounts behind a gateway. A third of the mails had an attachment, in 13 formats that included MSG, `winmail.dat` and RTF. It tagged rows with the review file, and not on the web page.
+
+The hits and unique hits of four terms equalled the planted ones, for two people with five identifiers each, and so did the hits in each type of source. The export had exactly the 979 expected rows. A production
+of 490 tagged rows was killed and resumed, and its 551 natives matched their hashes. A catch-up added the two files that were written afterwards.
+
+It found one fault: `fedsearch check` read a gateway's pages with a second iterator, and so reported three false faults and over 50 pieces of false advice for printed entries. `--by custodian` gave
+eight lines for the two people. Summing them by the people file would count a row twice that has two identifiers of one person, as each mail of Graph does, so the guide says how to get a person's total.

@@ -33,3 +33,16 @@ on one issue and 4 ms on a row of a list. Adding the attachments to Redmine's li
 14.6 to 16.2 s, under a different load of the machine.
 
 So a resume with comments takes two round trips on Gitea and three on Redmine, against one without.
+
+## The presets against their vendors' references
+Each preset was compared with what a record's own page shows. Graph, Jira and ServiceNow were not run.
+
+| Preset | Compared with | The page shows, and no request read | Now |
+| --- | --- | --- | --- |
+| `graph_mail` | the resources `message`, `eventMessage` and `eventMessageRequest` in microsoftgraph/microsoft-graph-docs-contrib | the location of a meeting | searched, through a cast in `$select` |
+| `jira` | the `expand` options in the client jira.js, and a recorded reply with a mention | the name of a mentioned person, which is stored as an account id | searched in the rendered fields and comments. Work logs have no rendered form, so their mentions are listed. |
+| | | watchers, parents and subtasks | named in the scope |
+| `servicenow` | the vendor's pages on the Table API and on data retrieval | catalog variables, and the emails in the activity stream | named in the scope |
+| `gitea` | Gitea 1.25.5 | the full names of people | searched |
+| | | reactions, tracked time, projects, dependencies and branches | named in the scope |
+| `redmine` | the options of `include` that its original requests | watchers, subtasks and related issues | named in the scope |

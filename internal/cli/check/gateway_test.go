@@ -14,9 +14,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/service/gateway"
 )
 
-func TestPrintedEntriesOfAGatewayHaveNoFault(t *testing.T) {
+func TestPrintedEntriesOfAGatewayHaveNoFinding(t *testing.T) {
 	for _, keys := range []string{"cursor_type: offset", "cursor_type: opaque, max_cursor_bytes: 4"} {
-		sources := formatSources(t, newMinimalSource(250, false), 1, "ordered_by: -id, max_id_bytes: 10, "+keys)
+		sources := formatSources(t, newMinimalSource(250, false), 1, "ordered_by: -id, max_id_bytes: 10, fields: {absent: {type: text}}, "+keys)
 		settings, err := config.LoadGateway(writeConfig(t, sources))
 		require.NoError(t, err)
 		opened, err := gateway.New(settings, registry.Open, "test", io.Discard)
@@ -28,6 +28,6 @@ func TestPrintedEntriesOfAGatewayHaveNoFault(t *testing.T) {
 		require.NoError(t, opened.WriteEngineSources(&entries, server.URL))
 
 		text := formatText(t, ProbeEngine(t.Context(), writeConfig(t, engineKeys+entries.String())))
-		assert.Contains(t, text, "faults: 0", keys)
+		assert.Contains(t, text, "faults: 0, advice: 0", keys)
 	}
 }

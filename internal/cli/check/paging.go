@@ -31,7 +31,8 @@ func (p *prober) checkSample(pages []*page) (records []record.Record) {
 	ids := listIDs(pages)
 	p.report.SampleRowCount = len(ids)
 	p.checkPageSize(pages)
-	if !p.capabilities.AppliesWholeFilter { // No token holds the cursors of a gateway's sample. `check --gateway` examines those of its source.
+	isDirect := !p.capabilities.AppliesWholeFilter // `check --gateway` examines the cursors and the fields of the source behind a gateway.
+	if isDirect {
 		p.checkCursors(pages)
 	}
 	p.checkIDs(ids)
@@ -45,7 +46,7 @@ func (p *prober) checkSample(pages []*page) (records []record.Record) {
 	}
 	if len(ids) == 0 {
 		p.addAdvice("", "the source sent no row, so only its reachability was checked")
-	} else {
+	} else if isDirect {
 		p.checkFields(records)
 		p.suggestOrdering(ids, records)
 	}

@@ -45,7 +45,7 @@ type SourceReport struct {
 	MaxPageSize           int     `json:"max_page_size"`
 	// CursorBytes and IDBytes are decoded sizes, as max_cursor_bytes and max_id_bytes count them.
 	CursorBytes int `json:"cursor_bytes"`
-	// MaxCursorBytes is zero for offsets and page numbers, which a token does not store.
+	// MaxCursorBytes is zero for offsets and page numbers, which a token does not store, and for a source behind a gateway.
 	MaxCursorBytes int  `json:"max_cursor_bytes"`
 	IDBytes        int  `json:"id_bytes"`
 	IDsIncrease    bool `json:"ids_increase"`

@@ -149,6 +149,7 @@ func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
 					maxDuration, maxDuration/x.policy.timeout)}, false
 			}
 			x.hedgeIfDue(time.Since(dueTime))
+			x.hedgeBeforeTimeout()
 			interval = x.getInterval()
 			dueTime = time.Now().Add(interval)
 			timer.Reset(interval)

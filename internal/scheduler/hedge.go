@@ -22,6 +22,8 @@ const (
 	minOverdueDelay = 100 * time.Millisecond
 	// farOverdueFactor multiplies the delay of a hedge that is unlikely to pay.
 	farOverdueFactor = 3
+	// minFinalHedgeDelay is the time that a pool needs to replace its dead connections.
+	minFinalHedgeDelay = 2 * time.Second
 	// maxTimerLag is the lateness of a timer above which this node, not the source, is taken to be slow.
 	maxTimerLag = 10 * time.Millisecond
 )
@@ -69,17 +71,34 @@ func (x *exchange) hedgeIfDue(timerLag time.Duration) {
 	if !hasToken {
 		return
 	}
-	x.startHedge()
-	if !x.hasHedged {
+	if !x.startHedge() {
 		x.policy.hedgeBudget.refund()
 	}
 }
 
+// hedgeBeforeTimeout sends one more hedge once two thirds of the timeout are spent. The original and its first hedge may both have taken
+// connections that had died unnoticed, which the pool has replaced by now, and a source without samples has had no hedge at all.
+// The retry budget pays for it, because the read would otherwise fail.
+func (x *exchange) hedgeBeforeTimeout() {
+	p := x.policy
+	if x.hasFinalHedge || x.isProbe || x.silence < p.timeout*2/3 || x.age < max(2*x.plan.delay, minFinalHedgeDelay) ||
+		x.call.IsLastAttempt || p.hedging == config.HedgingOff {
+		return
+	}
+	if current := x.original.getProgress(); current.queuedCount > 0 || current.suspensionCount > 0 || !p.retryBudget.withdraw() {
+		return
+	}
+	x.hasFinalHedge = x.startHedge()
+	if !x.hasFinalHedge {
+		p.retryBudget.refund()
+	}
+}
+
 // startHedge sends the hedge, unless it would have to wait in the queue or the source is timing out.
-func (x *exchange) startHedge() {
+func (x *exchange) startHedge() (isSent bool) {
 	p := x.policy
 	if p.breaker.hasTimedOut() {
-		return
+		return false
 	}
 	admitted, isAdmitted := p.queue.tryAcquire(&x.call)
 	if isAdmitted {
@@ -87,6 +106,7 @@ func (x *exchange) startHedge() {
 		x.hasHedged = true
 		x.hedge = x.startRequest(admitted, true)
 	}
+	return isAdmitted
 }
 
 // evaluateHedge learns from a successful exchange whether late hedges pay.

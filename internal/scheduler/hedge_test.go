@@ -20,6 +20,7 @@ import (
 
 func TestHedgeTiming(t *testing.T) {
 	const overdue = roundTrip + roundTrip/10
+	const finalHedgeTime = 3350 * time.Millisecond // The first check after two thirds of testTimeout.
 	lost, normal := reply{latency: 4 * time.Second}, reply{latency: roundTrip}
 	for name, test := range map[string]struct {
 		hedging              config.Hedging
@@ -31,7 +32,8 @@ func TestHedgeTiming(t *testing.T) {
 		"on time":          {config.HedgingLate, Call{}, []reply{normal}, roundTrip, 1},
 		"off":              {config.HedgingOff, Call{}, []reply{lost, normal}, lost.latency, 1},
 		"late":             {config.HedgingLate, Call{}, []reply{lost, normal}, overdue + roundTrip, 2},
-		"lost twice":       {config.HedgingLate, Call{}, []reply{lost, lost, normal}, lost.latency, 2},
+		"lost twice":       {config.HedgingLate, Call{}, []reply{lost, lost, normal}, finalHedgeTime + roundTrip, 3},
+		"lost three times": {config.HedgingLate, Call{}, []reply{lost, lost, lost, normal}, lost.latency, 3},
 		"bulk":             {config.HedgingEarly, Call{Class: ClassScan}, []reply{lost, normal}, farOverdueFactor*overdue + roundTrip, 2},
 		"early":            {config.HedgingEarly, Call{}, []reply{lost, normal}, roundTrip, 2},
 		"early with slack": {config.HedgingEarly, Call{Slack: overdue}, []reply{normal}, roundTrip, 1},
@@ -44,6 +46,14 @@ func TestHedgeTiming(t *testing.T) {
 			assert.EqualValues(t, test.expectedRequestCount, s.requestCount.Load(), name)
 		})
 	}
+}
+
+func TestSourceWithoutSamplesIsHedgedBeforeItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newFakeSource(reply{latency: never}, reply{latency: roundTrip})
+		assert.Empty(t, execute(t, newPolicy(config.Source{}, 1), Call{}, s).code)
+		assert.EqualValues(t, 2, s.requestCount.Load())
+	})
 }
 
 func TestHedgesStayWithinTheBudgetWhenTheSourceStalls(t *testing.T) {

@@ -29,7 +29,8 @@ type read struct {
 	offerTime time.Time
 
 	retryCount int
-	hasHedged  bool
+	// hasFinalHedge is true after the hedge of hedgeBeforeTimeout.
+	hasHedged, hasFinalHedge bool
 	// excusedCount counts the refusals that were not charged to this read. deliveryCount is that of the source at the last of them.
 	excusedCount  int
 	deliveryCount int64

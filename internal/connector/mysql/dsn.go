@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,25 +17,38 @@ import (
 
 // address is a parsed dsn.
 type address struct {
-	host, hostPort, user, password, database string
+	user, password, database string
+	// servers holds the alternative hosts, in the order of their preference.
+	servers []server
+}
+
+type server struct {
+	host, hostPort string
 	// tls is nil for a connection in plain text.
 	tls *tls.Config
 }
 
 var parameterNames = []string{"sslmode", "sslrootcert", "sslcert", "sslkey"}
 
-// parseDSN reads a URL with the TLS parameters of PostgreSQL. Its errors do not repeat dsn, which holds a password.
+// hostListPattern splits a URL into what precedes its hosts, the hosts, and what follows them.
+var hostListPattern = regexp.MustCompile(`^(\w+://[^/?#]*@)([^/?#@]*)(.*)$`)
+
+// parseDSN reads a URL with the list of hosts and the TLS parameters of PostgreSQL. Its errors do not repeat dsn, which holds a password.
 func parseDSN(dsn string, settings *config.Source) (*address, error) {
 	malformedErr := errors.New("expected mysql://user:password@host:port/database, with special characters percent-encoded")
-	parsed, err := url.Parse(dsn)
+	// url.Parse accepts only one host, so the list is replaced before it.
+	parts := hostListPattern.FindStringSubmatch(dsn)
+	if parts == nil {
+		return nil, malformedErr
+	}
+	parsed, err := url.Parse(parts[1] + "host" + parts[3])
 	if err != nil || (parsed.Scheme != "mysql" && parsed.Scheme != "mariadb") || parsed.Fragment != "" {
 		return nil, malformedErr
 	}
-	result := &address{host: parsed.Hostname(), user: parsed.User.Username(), database: strings.Trim(parsed.Path, "/")}
-	result.hostPort = net.JoinHostPort(result.host, cmp.Or(parsed.Port(), "3306"))
+	result := &address{user: parsed.User.Username(), database: strings.Trim(parsed.Path, "/")}
 	result.password, _ = parsed.User.Password()
 	parameters, err := url.ParseQuery(parsed.RawQuery)
-	if err != nil || result.host == "" || result.user == "" || result.database == "" || strings.Contains(result.database, "/") {
+	if err != nil || result.user == "" || result.database == "" || strings.Contains(result.database, "/") {
 		return nil, malformedErr
 	}
 	for name := range maps.Keys(parameters) {
@@ -42,8 +56,18 @@ func parseDSN(dsn string, settings *config.Source) (*address, error) {
 			return nil, errors.New("expected only the parameters " + strings.Join(parameterNames, ", "))
 		}
 	}
-	result.tls, err = buildTLSConfig(result.host, parameters, settings)
-	return result, err
+	for entry := range strings.SplitSeq(parts[2], ",") {
+		hostURL, err := url.Parse("mysql://" + entry)
+		if err != nil || hostURL.Hostname() == "" {
+			return nil, malformedErr
+		}
+		listed := server{host: hostURL.Hostname(), hostPort: net.JoinHostPort(hostURL.Hostname(), cmp.Or(hostURL.Port(), "3306"))}
+		if listed.tls, err = buildTLSConfig(listed.host, parameters, settings); err != nil {
+			return nil, err
+		}
+		result.servers = append(result.servers, listed)
+	}
+	return result, nil
 }
 
 // buildTLSConfig defaults to sslmode=verify-full, unless host is loopback and no certificate is named.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -32,7 +31,7 @@ const (
 type connector struct {
 	options      store.TableOptions
 	address      *address
-	dial         func(ctx context.Context, networkName, address string) (net.Conn, error)
+	hosts        *connpool.Hosts
 	members      []store.TableMember
 	capabilities source.Capabilities
 	// timeout ends a statement on the server, which does not notice that its client has gone.
@@ -56,7 +55,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
-	c.dial = dialer.DialContext
+	c.hosts = &connpool.Hosts{Count: len(c.address.servers), Dial: dialer.DialContext, SourceTimeout: environment.Timeout}
 	c.members = c.options.ListMembers(settings.Fields)
 	cursorFormat := fmt.Sprintf("mysql %q %q %q", c.options.Table, c.options.IDColumn, c.options.Columns[keyset.TimeField])
 	if c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat); err != nil {
@@ -76,14 +75,14 @@ func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
 
 func (c *connector) GetDatasetName() string { return c.address.database }
 
-func (c *connector) GetAccountKey() string { return "mysql " + c.address.hostPort }
+func (c *connector) GetAccountKey() string { return "mysql " + c.address.servers[0].hostPort }
 
 func (c *connector) GetConnectionLimit() int { return c.pool.GetMaxSize() }
 
 func (c *connector) KeepWarm(ctx context.Context) { c.pool.KeepWarm(ctx) }
 
 func (c *connector) DescribeScope() string {
-	return fmt.Sprintf("the table %s of the database %s on %s", c.options.Table, c.address.database, c.address.host)
+	return fmt.Sprintf("the table %s of the database %s on %s", c.options.Table, c.address.database, c.address.servers[0].host)
 }
 
 func (c *connector) Close() error {

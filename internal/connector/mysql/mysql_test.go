@@ -33,9 +33,22 @@ func TestVerifiesTheCertificateOfARemoteServerByDefault(t *testing.T) {
 	} {
 		parsed, err := parseDSN(dsn, settings)
 		require.NoError(t, err)
-		assert.Equal(t, expected == "plain", parsed.tls == nil, dsn)
-		assert.Equal(t, expected == "encrypted", parsed.tls != nil && parsed.tls.InsecureSkipVerify, dsn)
+		assert.Equal(t, expected == "plain", parsed.servers[0].tls == nil, dsn)
+		assert.Equal(t, expected == "encrypted", parsed.servers[0].tls != nil && parsed.servers[0].tls.InsecureSkipVerify, dsn)
 	}
+}
+
+func TestParsesAListOfHosts(t *testing.T) {
+	settings := conformance.NewSubject(t, Open, "{name: a, type: mysql}").Settings
+	parsed, err := parseDSN("mysql://u:a@b,c@[::1]:3307,db.example/a", settings)
+	require.NoError(t, err)
+	assert.Equal(t, "a@b,c", parsed.password)
+	require.Len(t, parsed.servers, 2)
+	assert.Equal(t, server{host: "::1", hostPort: "[::1]:3307"}, parsed.servers[0])
+	assert.Equal(t, "db.example:3306", parsed.servers[1].hostPort)
+	assert.Equal(t, "db.example", parsed.servers[1].tls.ServerName)
+	_, err = parseDSN("mysql://u@db.example,/a", settings)
+	assert.ErrorContains(t, err, "expected mysql://")
 }
 
 func FuzzValue(f *testing.F) {

@@ -23,6 +23,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -47,13 +48,19 @@ func TestMariaDB(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"Conformance": f.testConformance, "Lenient": f.testLenient, "Markup": f.testMarkup, "IDs": f.testIDs,
 		"SortKeys": f.testSortKeys, "Values": f.testValues, "Failures": f.testFailures, "TableChange": f.testTableChange,
-		"HardTexts": f.testHardTexts,
+		"HardTexts": f.testHardTexts, "SilentHost": f.testSilentHost,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t)
 		})
 	}
+}
+
+func (f fixture) testSilentHost(t *testing.T) {
+	dsn := strings.Replace(f.FormatDSN(), f.Address(), loopback.Listen(t).Addr().String()+","+f.Address(), 1)
+	subject := conformance.NewSubject(t, Open, "name: db\ntype: mysql\nid_column: d\ntable: digits\ndsn: "+dsn)
+	assert.Len(t, conformance.ReadRows(t, subject.OpenConnector(t), source.PageRequest{}), 10)
 }
 
 func (f fixture) testConformance(t *testing.T) {
@@ -285,8 +292,8 @@ func (f fixture) testCost(t *testing.T) {
 		CREATE TABLE unindexed AS SELECT id, time FROM large LIMIT 20000; ANALYZE TABLE large`)
 	opened := f.newSubject(t, "large", "fields: {status: {type: keyword}, body: {type: text}, time: {type: time}}").OpenConnector(t).(*connector)
 	var writeCount atomic.Int64
-	dial := opened.dial
-	opened.dial = func(ctx context.Context, networkName, address string) (net.Conn, error) {
+	dial := opened.hosts.Dial
+	opened.hosts.Dial = func(ctx context.Context, networkName, address string) (net.Conn, error) {
 		socket, err := dial(ctx, networkName, address)
 		return countingSocket{socket, &writeCount}, err
 	}

@@ -13,12 +13,14 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	mysqldriver "github.com/go-sql-driver/mysql"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/connpool"
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
@@ -53,14 +55,32 @@ func (s monitoredSocket) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// openSession logs in at the first host that accepts. As with PostgreSQL, rejected credentials end the search.
 func (c *connector) openSession(ctx context.Context) (*session, error) {
+	return connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (s *session, err error) {
+		for _, listed := range c.address.servers {
+			if s, err = c.logIn(ctx, listed, hostTimeout, dial); err == nil || source.IsAuthenticationFailure(err) {
+				break
+			}
+		}
+		return s, err
+	})
+}
+
+// logIn is bounded by timeout, unless that is zero.
+func (c *connector) logIn(ctx context.Context, target server, timeout time.Duration, dial connpool.DialFunction) (*session, error) {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
 	s, settings := &session{connector: c}, mysqldriver.NewConfig()
-	settings.Net, settings.Addr, settings.DBName = "tcp", c.address.hostPort, c.address.database
-	settings.User, settings.Passwd, settings.TLS = c.address.user, c.address.password, c.address.tls
+	settings.Net, settings.Addr, settings.DBName = "tcp", target.hostPort, c.address.database
+	settings.User, settings.Passwd, settings.TLS = c.address.user, c.address.password, target.tls
 	settings.MultiStatements, settings.Logger = true, &mysqldriver.NopLogger{}
 	settings.ConnectionAttributes = "program_name:fedsearch"
 	settings.DialFunc = func(ctx context.Context, networkName, address string) (net.Conn, error) {
-		socket, err := c.dial(ctx, networkName, address)
+		socket, err := dial(ctx, networkName, address)
 		return monitoredSocket{socket, s}, err
 	}
 	opener, err := mysqldriver.NewConnector(settings)

@@ -43,6 +43,17 @@ func parseDSN(dsn string) (*pgconn.Config, error) {
 	return pgconn.ParseConfig(strings.TrimRight(dsn, "&") + separator + "sslmode=verify-full")
 }
 
+// countHosts counts a host once, although sslmode=prefer gives it a fallback without TLS.
+func countHosts(connectionConfig *pgconn.Config) int {
+	count, host, port := 1, connectionConfig.Host, connectionConfig.Port
+	for _, fallback := range connectionConfig.Fallbacks {
+		if fallback.Host != host || fallback.Port != port {
+			count, host, port = count+1, fallback.Host, fallback.Port
+		}
+	}
+	return count
+}
+
 // configureProxy leaves the resolution of the host to the proxy, if there is one.
 func configureProxy(connectionConfig *pgconn.Config, proxy network.Proxy) error {
 	dialer, err := proxy.BuildDialer()

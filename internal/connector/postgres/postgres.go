@@ -44,6 +44,7 @@ type connector struct {
 	capabilities source.Capabilities
 	// timeout is the statement_timeout, which ends a query even if the request to cancel it is lost.
 	timeout time.Duration
+	hosts   *connpool.Hosts
 	pool    *connpool.Pool[*session]
 	indexes atomic.Pointer[indexSet]
 	// changeCount counts the statements that have found the table changed.
@@ -71,6 +72,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err := configureProxy(connectionConfig, c.options.Proxy); err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
+	c.hosts = &connpool.Hosts{Count: countHosts(connectionConfig), Dial: connectionConfig.DialFunc, SourceTimeout: environment.Timeout}
 	c.scope = fmt.Sprintf("the table %s of the database %s on %s", c.options.Table,
 		cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.Host)
 	c.datasetName = fmt.Sprintf("%q %q", cmp.Or(connectionConfig.Database, connectionConfig.User), getSearchPath(connectionConfig.RuntimeParams))

@@ -18,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/markup"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/loopback"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 	"github.com/fedsearch/fedsearch/internal/transport/connpool"
 )
@@ -50,6 +51,11 @@ func TestServer(t *testing.T) {
 		conformance.RequireFailure(t, subject.OpenConnector(t), source.PageRequest{}, api.SourceUnreachable, "sslmode=disable")
 	})
 	t.Run("LostConnections", f.testLostConnections)
+	t.Run("SilentHost", func(t *testing.T) {
+		hosts := loopback.Listen(t).Addr().String() + "," + f.Address()
+		connector := conformance.NewSubject(t, Open, strings.Replace(entry, f.Address(), hosts, 1)).OpenConnector(t)
+		assert.NotEmpty(t, conformance.ReadRows(t, connector, source.PageRequest{}))
+	})
 	t.Run("LargeTable", f.testLargeTable)
 }
 

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/connpool"
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
@@ -69,13 +71,21 @@ func (r monitoredReader) Read(buffer []byte) (int, error) {
 }
 
 func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Config) (*session, error) {
-	s, sessionConfig := &session{connector: c}, *connectionConfig
-	sessionConfig.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
-		return pgproto3.NewFrontend(monitoredReader{reader, s}, writer)
-	}
-	connection, err := pgconn.ConnectConfig(ctx, &sessionConfig)
+	s := &session{connector: c}
+	connection, err := connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (*pgconn.PgConn, error) {
+		sessionConfig := *connectionConfig
+		sessionConfig.ConnectTimeout, sessionConfig.DialFunc = cmp.Or(connectionConfig.ConnectTimeout, hostTimeout), dial
+		sessionConfig.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
+			return pgproto3.NewFrontend(monitoredReader{reader, s}, writer)
+		}
+		connection, err := pgconn.ConnectConfig(ctx, &sessionConfig)
+		if err != nil {
+			return nil, classifyConnectError(err)
+		}
+		return connection, nil
+	})
 	if err != nil {
-		return nil, classifyConnectError(err)
+		return nil, err
 	}
 	s.connection = connection
 	s.table, err = s.describeTable(ctx)

@@ -1,7 +1,7 @@
 // Package fleet gives each source an owner among the nodes, and routes each read by a fixed rule (route.go): either this node's
 // policy schedules it, or the owner's does (hop.go, owner.go). A node whose connection to a source fails sends its attempts
 // through one other node (path.go), and a node that stands in for an owner draws on that owner's limits (permit.go).
-// Nodes that disagree about the owner divide the limits by leased votes (share.go).
+// Nodes that disagree about the owner divide the limits by leased votes (share.go). A node that keeps answering late is ejected (ejection.go).
 //
 // Ownership is soft state, computed by each node from the list of peers. Any node can serve any source, and yields the
 // same rows, so a disagreement or a failure costs connections and time but never changes a page.
@@ -60,6 +60,7 @@ type Fleet struct {
 	endpoint *link.Endpoint
 	metrics  *metrics
 	memory   memoryBudget
+	latency  latencyMonitor
 	view     atomic.Pointer[view]
 	// exchangeCount counts the requests of other nodes in flight, but for votes.
 	exchangeCount atomic.Int64
@@ -79,6 +80,7 @@ type view struct {
 	// reservesByKey holds, for a source with limits, the nodes that follow its candidates.
 	reservesByKey  map[string][]*link.Peer
 	sourceByDigest map[settingsDigest]*Source
+	ejected        []*link.Peer
 }
 
 // settingsDigest identifies a source's settings together with the layout of the messages.
@@ -175,6 +177,7 @@ func (f *Fleet) updateView(addresses []string) {
 			}
 		}
 	}
+	f.applyEjections(previous, next)
 	f.view.Store(next)
 	f.metrics.peerCount.Set(float64(len(addresses)))
 	for address, peer := range previous.peerByAddress {

@@ -32,6 +32,7 @@ type hop struct {
 // declined. A reply that is only an error gives that error.
 func (s *Source) openHop(ctx context.Context, peers iter.Seq[*link.Peer], call *scheduler.Call, asked *operation) (*hop, error) {
 	for peer := range peers {
+		s.fleet.monitorLatency(peer)
 		opened := startHop(peer, s.digest, &request{Call: *call, Operation: *asked}, s.getSilenceTimeout())
 		opened.span = profile.FromContext(ctx).StartRequest()
 		err := opened.receive(ctx)

@@ -8,9 +8,9 @@ import (
 )
 
 type metrics struct {
-	peerCount prometheus.Gauge
-	ownership *prometheus.GaugeVec
-	requests  prometheus.Counter
+	peerCount, ejectedCount prometheus.Gauge
+	ownership               *prometheus.GaugeVec
+	requests                prometheus.Counter
 	// failoversByError has an entry for each error of isHopFailure.
 	failoversByError map[error]prometheus.Counter
 }
@@ -24,9 +24,10 @@ func newMetrics(registerer prometheus.Registerer, memory *memoryBudget) *metrics
 		Name: prefix + "failovers_total", Help: "Requests that went on to the next owner.",
 	}, []string{"reason"})
 	return &metrics{
-		peerCount: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "peers", Help: "Nodes in the list of peers."}),
-		ownership: factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "source_owned", Help: "1 while this node serves the source."}, []string{"source"}),
-		requests:  factory.NewCounter(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests of this node that another node has answered."}),
+		peerCount:    factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "peers", Help: "Nodes in the list of peers."}),
+		ejectedCount: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "ejected_peers", Help: "Nodes that this one passes over because they keep answering late."}),
+		ownership:    factory.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "source_owned", Help: "1 while this node serves the source."}, []string{"source"}),
+		requests:     factory.NewCounter(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests of this node that another node has answered."}),
 		failoversByError: map[error]prometheus.Counter{
 			link.ErrSilent:       failovers.WithLabelValues("silent"),
 			link.ErrDisconnected: failovers.WithLabelValues("disconnected"),

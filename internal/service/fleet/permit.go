@@ -67,6 +67,7 @@ func (s *Source) requestPermit(ctx context.Context, owner *link.Peer, call sched
 	if s.policy.GetDeclaredLimits().MaxConcurrency > 0 && !call.IsContinuation {
 		defer s.share.permits.StartRemoteWait()()
 	}
+	s.fleet.monitorLatency(owner)
 	sendTime := time.Now()
 	permit := startHop(owner, s.nameDigest, &request{Call: call, Operation: operation{Kind: operationAcquirePermit, Rank: rank}}, exclusiveSilenceTimeout)
 	for {

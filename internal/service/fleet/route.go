@@ -33,7 +33,11 @@ func (s *Source) ShouldForward(call scheduler.Call) bool {
 		return false
 	}
 	owners := s.listActiveOwners(call)
-	return len(owners) > 0 && !slices.ContainsFunc(owners, (*link.Peer).IsSelf)
+	if len(owners) == 0 {
+		return false
+	}
+	s.fleet.monitorLatency(nil)
+	return !slices.ContainsFunc(owners, (*link.Peer).IsSelf)
 }
 
 // listActiveOwners returns the candidates at which call may start. Limits and bulk work need one queue, and so the first owner. No

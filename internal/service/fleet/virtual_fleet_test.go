@@ -34,6 +34,19 @@ type pipeListener struct {
 	sockets chan net.Conn
 	ctx     context.Context //nolint:containedctx // It is the lifetime of the process.
 	cancel  context.CancelFunc
+	// readDelay holds the time.Duration by which the process receives each write of its clients late.
+	readDelay atomic.Int64
+}
+
+type delayedConn struct {
+	net.Conn
+	delay *atomic.Int64
+}
+
+func (c delayedConn) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	time.Sleep(time.Duration(c.delay.Load()))
+	return length, err
 }
 
 func (l *pipeListener) Accept() (net.Conn, error) {
@@ -100,7 +113,7 @@ func (f *virtualFleet) connectTo(ctx context.Context, origin *pipeListener, addr
 	context.AfterFunc(origin.ctx, func() { _ = clientEnd.Close() })
 	context.AfterFunc(target.ctx, func() { _ = serverEnd.Close() })
 	select {
-	case target.sockets <- serverEnd:
+	case target.sockets <- delayedConn{serverEnd, &target.readDelay}:
 		return clientEnd, nil
 	case <-target.ctx.Done():
 		return nil, syscall.ECONNREFUSED

@@ -62,6 +62,9 @@ type member struct {
 	// loginFailure is set if the server rejected the credentials of the last dial, which ended at loginFailureTime.
 	loginFailure     error
 	loginFailureTime time.Time
+	// silenceTimer runs from the first operation that no reply has followed. minDialDuration is that of the fastest dial, or 0.
+	silenceTimer    *time.Timer
+	minDialDuration time.Duration
 }
 
 type resource struct {
@@ -99,6 +102,9 @@ func (m *member) release(r *resource, err error) {
 	a := m.account
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if !errors.Is(err, context.Canceled) {
+		m.endSilence()
+	}
 	// What broke this connection, such as a restart of the server, has probably broken the others too.
 	// A retry must not pick one of them.
 	if hasCode(err, api.SourceUnreachable) {
@@ -138,6 +144,16 @@ func (a *account) closeResource(r *resource) {
 		r.Close()
 		r.member.slots.Done()
 	}()
+}
+
+// takeIdleAt removes the idle connection at index. It returns nil for a negative index.
+func (a *account) takeIdleAt(index int) *resource {
+	if index < 0 {
+		return nil
+	}
+	r := a.idle[index]
+	a.idle = slices.Delete(a.idle, index, index+1)
+	return r
 }
 
 // takeIdle removes the idle connections that shouldTake accepts, oldest first.
@@ -198,6 +214,7 @@ func (m *member) startDial(w *waiter) {
 func (m *member) addConnection(w *waiter) {
 	endDial := network.TrackDial()
 	defer endDial()
+	startTime := time.Now()
 	connection, err := m.connect(m.login)
 	a := m.account
 	a.mutex.Lock()
@@ -209,6 +226,9 @@ func (m *member) addConnection(w *waiter) {
 	if err != nil {
 		m.recordDialFailure(w, err)
 		return
+	}
+	if duration := time.Since(startTime); m.minDialDuration == 0 || duration < m.minDialDuration {
+		m.minDialDuration = duration
 	}
 	r := &resource{Connection: connection, member: m, generation: m.generation, idleTime: time.Now()}
 	if a.removeWaiter(w) {

@@ -132,12 +132,10 @@ func (g *group) takeDueConnection(dueTime time.Time) *resource {
 	defer a.mutex.Unlock()
 	defer a.dispatch()
 	for {
-		index := slices.IndexFunc(a.idle, func(r *resource) bool { return r.member.group == g && !r.idleTime.After(dueTime) })
-		if index < 0 {
+		r := a.takeIdleAt(slices.IndexFunc(a.idle, func(r *resource) bool { return r.member.group == g && !r.idleTime.After(dueTime) }))
+		if r == nil {
 			return nil
 		}
-		r := a.idle[index]
-		a.idle = slices.Delete(a.idle, index, index+1)
 		if r.member.slotCount <= r.member.warmCount && a.countWarmConnections(r) <= g.accountWarmCount {
 			return r
 		}

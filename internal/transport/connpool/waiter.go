@@ -117,8 +117,8 @@ func (a *account) serveWaiter(w *waiter) bool {
 		w.granted <- grant{err: errClosed}
 		return true
 	case idleIndex >= 0:
-		w.granted <- grant{resource: a.idle[idleIndex]}
-		a.idle = slices.Delete(a.idle, idleIndex, idleIndex+1)
+		w.granted <- grant{resource: a.takeIdleAt(idleIndex)}
+		m.watchSilence()
 		return true
 	case m.hasLoginFailure() && m.slotCount == m.dialCount:
 		// Servers delay a repeated rejection beyond the timeout, which would hide the cause.
@@ -129,8 +129,7 @@ func (a *account) serveWaiter(w *waiter) bool {
 	case m.hasAccountRoom():
 		m.startDial(w)
 	case len(a.idle) > 0 && (m.slotCount == 0 || time.Since(a.idle[0].idleTime) >= minEvictionAge):
-		a.closeResource(a.idle[0])
-		a.idle = slices.Delete(a.idle, 0, 1)
+		a.closeResource(a.takeIdleAt(0))
 		m.startDial(w)
 	}
 	return false

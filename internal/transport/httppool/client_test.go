@@ -44,6 +44,8 @@ type fixture struct {
 	acceptCount, openCount, requestCount atomic.Int64
 	blocked                              chan string
 	resume                               chan struct{}
+	// intercept, if set, reports whether it has served a request.
+	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 }
 
 func newFixture(t *testing.T, p protocol, warmConnections, maxConnections int) *fixture {
@@ -85,6 +87,9 @@ func newFixture(t *testing.T, p protocol, warmConnections, maxConnections int) *
 
 func (f *fixture) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	f.requestCount.Add(1)
+	if intercept := f.intercept.Load(); intercept != nil && (*intercept)(writer, request) {
+		return
+	}
 	body, _ := io.ReadAll(request.Body)
 	if string(body) == "block" {
 		f.blocked <- request.RemoteAddr

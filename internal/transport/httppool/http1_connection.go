@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/base/outlier"
 	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
@@ -54,6 +55,9 @@ type connection struct {
 	readLimit int64
 	// hasRepeatedResponse is true once the server has sent a successful response to no request.
 	hasRepeatedResponse bool
+
+	score     outlier.Score
+	isEjected bool
 
 	throughput
 	// isBusyFast is true while the connection counts in the pool's busyFastCount.
@@ -96,11 +100,16 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 		retryCount++
 		isUnanswered := false
 		response, err := meterRequest(ctx, func() (*http.Response, error) {
-			if err := c.send(ctx, request); err != nil {
+			sendTime := time.Now()
+			if err := c.send(ctx, request, sendTime); err != nil {
 				isUnanswered = true
 				return nil, err
 			}
-			return c.readResponse()
+			response, err := c.readResponse()
+			if err == nil {
+				c.isEjected = p.ejector.recordOutcome(ctx, &c.score, sendTime, response)
+			}
+			return response, err
 		})
 		switch {
 		case mayRetry && err == nil && isIdleTimeout(response):
@@ -157,8 +166,8 @@ func (c *connection) inspectSurplus(surplus []byte) {
 }
 
 // send writes request and waits for the first bytes of the response. On failure it disposes of the connection.
-func (c *connection) send(ctx context.Context, request *Request) error {
-	sendTime := time.Now()
+func (c *connection) send(ctx context.Context, request *Request, sendTime time.Time) error {
+	c.pool.awaitTime.CompareAndSwap(0, sendTime.UnixNano())
 	c.isReceiving.Store(false)
 	c.stopInterrupt = context.AfterFunc(ctx, c.interrupt)
 	err := c.writeRequest(request)
@@ -173,6 +182,7 @@ func (c *connection) send(ctx context.Context, request *Request) error {
 		isIntact = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
 	c.detachContext()
+	c.isEjected = isIntact && c.pool.ejector.recordOutcome(ctx, &c.score, sendTime, nil)
 	switch {
 	case !isIntact || !errors.Is(ctx.Err(), context.Canceled) || c.pool.drainCount.Load() >= maxDrainCount:
 		c.pool.discard(c)
@@ -210,6 +220,9 @@ func (c *connection) readPrefix() error {
 	c.unreadPrefix = c.prefix[:length]
 	c.receivedBytes = int64(length)
 	c.prefixTime = time.Now()
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.pool.awaitTime.Store(0)
+	}
 	return err
 }
 

@@ -37,6 +37,9 @@ type http1Pool struct {
 	roundTrip         roundTripMeter
 	// slowStartDuration is the recent time.Duration of the body of a large reply on a connection without an open window.
 	slowStartDuration atomic.Int64
+	ejector           ejector
+	// awaitTime is when the first request was sent that no response has followed, in Unix nanoseconds, or 0.
+	awaitTime atomic.Int64
 
 	mutex sync.Mutex
 	// idle is a stack. fastIdle holds the connections whose windows are open, which are kept for large replies.
@@ -49,6 +52,8 @@ type http1Pool struct {
 	// The peaks of the count of busy connections and waiters, in this demandWindow and the one before.
 	peakDemand, previousPeakDemand                      int
 	windowEndTime, redialTime, distrustEndTime, useTime time.Time
+	// replacementTime is when replaceIdleIfSilent last closed the idle connections.
+	replacementTime time.Time
 }
 
 type grant struct {
@@ -126,7 +131,7 @@ func (p *http1Pool) release(c *connection) {
 	defer p.mutex.Unlock()
 	c.mayBeStale = true
 	p.useTime = time.Now()
-	if p.isClosed || p.useTime.Before(p.distrustEndTime) || c.slowness > maxUsefulSlowness {
+	if p.isClosed || p.useTime.Before(p.distrustEndTime) || c.slowness > maxUsefulSlowness || c.isEjected {
 		p.remove(c)
 		return
 	}
@@ -142,6 +147,8 @@ func (p *http1Pool) release(c *connection) {
 		grantToWaiter(&p.waiters, grant{connection: c})
 	case isFast:
 		p.fastIdle = append(p.fastIdle, c)
+	case c.score.IsSuspect():
+		p.idle = slices.Insert(p.idle, 0, c) // A retry then takes another connection.
 	default:
 		p.idle = append(p.idle, c)
 	}
@@ -250,6 +257,7 @@ func (p *http1Pool) maintain(isWarm bool, warmCount int) bool {
 	}
 	p.sizeLimit = max(initialSizeLimit, p.options.WarmConnections, p.options.BurstConnections, 2*min(p.openCount+p.dialCount, max(p.peakDemand, p.previousPeakDemand)))
 	p.demoteClosedWindows()
+	p.replaceIdleIfSilent(time.Now())
 	surplusCount := p.openCount - p.getTargetSize()
 	if processConnectionCount.Load() >= maxProcessConnections {
 		// Another pool may be short of descriptors.
@@ -290,6 +298,10 @@ func (p *http1Pool) close() {
 		grantToWaiter(&p.waiters, grant{err: ErrClosed})
 	}
 	p.cancelDials()
+	p.closeAllIdle()
+}
+
+func (p *http1Pool) closeAllIdle() {
 	p.idle = append(p.idle, p.fastIdle...)
 	p.fastIdle = nil
 	p.closeIdle(math.MaxInt)

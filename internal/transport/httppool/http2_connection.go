@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/fedsearch/fedsearch/internal/base/batchwriter"
+	"github.com/fedsearch/fedsearch/internal/base/outlier"
 )
 
 const (
@@ -47,6 +48,7 @@ type http2Connection struct {
 	// streamCount and bulkCount include the streams that are reserved. maxStreamCount is 0 once the connection takes
 	// no new stream.
 	streamCount, bulkCount, maxStreamCount atomic.Int64
+	score                                  outlier.Score
 
 	// mutex guards the remaining fields and the state of the streams, and orders the frames.
 	mutex      sync.Mutex

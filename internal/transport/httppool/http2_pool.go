@@ -32,6 +32,7 @@ type http2Pool struct {
 	options   Options
 	roundTrip roundTripMeter
 	sharing   sharingMeter
+	ejector   ejector
 	// refusesPings is true once the server has answered ENHANCE_YOUR_CALM.
 	refusesPings atomic.Bool
 	isPinging    atomic.Bool
@@ -70,6 +71,9 @@ func (p *http2Pool) send(ctx context.Context, request *Request) (*http.Response,
 		}
 		s := &http2Stream{connection: c, ctx: ctx, isBulk: isBulk, updated: make(chan struct{}, 1)}
 		response, err := meterRequest(ctx, func() (*http.Response, error) { return s.send(request) })
+		if s.id != 0 && p.ejector.recordOutcome(ctx, &c.score, s.sendTime, response) {
+			c.close()
+		}
 		if err == nil || ctx.Err() != nil || !s.isStale(err) || retryCount == maxStaleRetryCount {
 			return response, err
 		}

@@ -8,11 +8,12 @@ import (
 	"cmp"
 	"context"
 	"flag"
-	"fmt"
 	"maps"
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -24,64 +25,30 @@ import (
 )
 
 const (
-	sourceCount                = 60
 	pageSize                   = 50
 	minRoundTrip, maxRoundTrip = 80 * time.Millisecond, 300 * time.Millisecond
-	// The clients start at startCount positions that are startInterval rows apart, so that no two share a page.
-	startCount, startInterval = 400, 500
-	initialWarmUpCount        = 3
+	// The clients start at startCount positions that are up to maxStartInterval rows apart, so that no two share a page.
+	startCount, maxStartInterval = 400, 500
+	initialWarmUpCount           = 3
 )
 
 var (
-	rowsPerSource  = flag.Int("rows", 10_000, "rows of each source, at least 5000")
+	rowsPerSource  = flag.Int("rows", 10_000, "rows of each of 60 equal sources, at least 5000; every case has the same total")
 	loadDuration   = flag.Duration("duration", 8*time.Second, "duration of a measurement with many clients")
 	roundCount     = flag.Int("rounds", 1, "number of times that the products are measured in turn")
 	productPattern = flag.String("products", "", "regular expression that selects the products by name")
+	casePattern    = flag.String("cases", "", "regular expression that selects the cases by name")
+	clientCounts   = flag.String("clients", "10,100,300", "numbers of clients to measure with")
 	binaryPath     = flag.String("binary", "", "absolute path of a fedsearch binary to measure, in place of a build of this tree")
 )
-
-// environment holds the sources. Each has the same rows as a table in one server and as an index in the other.
-type environment struct {
-	postgres   *testserver.Postgres
-	openSearch *testserver.OpenSearch
-	// rows holds the rows of all sources, oldest first.
-	rows []testserver.CorpusRow
-}
-
-func formatSourceName(index int) string { return fmt.Sprintf("source_%02d", index) }
-
-func startEnvironment(b *testing.B) *environment {
-	require.GreaterOrEqual(b, *rowsPerSource, 5000, "-rows")
-	e := &environment{
-		postgres:   testserver.StartPostgres(b, "--max_connections=2500", "--shared_buffers=2GB", "--jit=off", "--autovacuum=off"),
-		openSearch: testserver.StartSizedOpenSearch(b, "-Xms8g -Xmx8g"),
-	}
-	rowsBySource := make([][]testserver.CorpusRow, sourceCount)
-	var group sync.WaitGroup
-	const workerCount = 12
-	for worker := range workerCount {
-		group.Go(func() {
-			for index := worker; index < sourceCount; index += workerCount {
-				rowsBySource[index] = testserver.GenerateCorpus(index, *rowsPerSource)
-				e.postgres.LoadCorpus(b, formatSourceName(index), rowsBySource[index])
-				e.openSearch.LoadCorpus(b, formatSourceName(index), rowsBySource[index])
-			}
-		})
-	}
-	group.Wait()
-	require.False(b, b.Failed(), "loading the sources failed")
-	e.rows = slices.Concat(rowsBySource...)
-	slices.SortFunc(e.rows, func(left, right testserver.CorpusRow) int { return left.Time.Compare(right.Time) })
-	return e
-}
 
 // links gives each source its own port and round trip. They start without delay, for the setup of a product.
 type links []*testserver.Proxy
 
-func startLinks(b *testing.B, target string) links {
-	proxies := make(links, sourceCount)
+func (e *environment) startLinks(b *testing.B, target string) links {
+	proxies := make(links, e.sourceCount)
 	for index := range proxies {
-		roundTrip := minRoundTrip + (maxRoundTrip-minRoundTrip)*time.Duration(index)/(sourceCount-1)
+		roundTrip := minRoundTrip + (maxRoundTrip-minRoundTrip)*time.Duration(index)/time.Duration(e.sourceCount-1)
 		proxies[index] = testserver.StartProxy(b, target, link.Settings{Off: true, RoundTrip: roundTrip, HandshakeRoundTrips: 1})
 	}
 	return proxies
@@ -125,41 +92,71 @@ type product struct {
 // candidate is a product and the loads that it is measured with.
 type candidate struct {
 	name  string
-	start func(*testing.B) product
+	start func(*environment, *testing.B) product
 	// warmUp precedes the loads of every round, to open connections.
 	warmUp load
 	loads  []load
+	// Without runsAllCases, only the first case is measured.
+	runsAllCases bool
 }
 
 func BenchmarkCompare(b *testing.B) {
-	pattern, err := regexp.Compile(*productPattern)
+	require.GreaterOrEqual(b, *rowsPerSource, 5000, "-rows")
+	products, err := regexp.Compile(*productPattern)
 	require.NoError(b, err, "-products")
-	e := startEnvironment(b)
+	cases, err := regexp.Compile(*casePattern)
+	require.NoError(b, err, "-cases")
 	onePage := load{clientCount: 1, pageCount: 1}
 	warmUp := load{clientCount: 300, duration: *loadDuration / 2}
-	loads := []load{{clientCount: 10, pageCount: 10}, {clientCount: 100, duration: *loadDuration}, {clientCount: 300, duration: *loadDuration}}
+	var loads []load
+	for text := range strings.SplitSeq(*clientCounts, ",") {
+		clientCount, err := strconv.Atoi(text)
+		require.NoError(b, err, "-clients")
+		loads = append(loads, load{clientCount: clientCount, duration: *loadDuration})
+	}
 	candidatesByServer := map[string][]candidate{
 		"opensearch": {
-			{"cross_cluster_search", e.startCrossClusterSearch, warmUp, loads},
-			{"fedsearch_opensearch", e.startFedsearchOnOpenSearch, warmUp, loads},
+			{"cross_cluster_search", (*environment).startCrossClusterSearch, warmUp, loads, true},
+			{"cross_cluster_phases", (*environment).startCrossClusterPhases, warmUp, loads, true},
+			{"fedsearch_opensearch", (*environment).startFedsearchOnOpenSearch, warmUp, loads, true},
 		},
 		"postgres": {
-			{"fedsearch_postgres", e.startFedsearchOnPostgres, warmUp, loads},
-			{"trino", e.startTrino, onePage, []load{{clientCount: 1, pageCount: 5}, {clientCount: 10, pageCount: 1}}},
-			{"postgres_fdw", e.startForeignTables, load{}, []load{onePage}},
+			{"fedsearch_postgres", (*environment).startFedsearchOnPostgres, warmUp, loads, false},
+			{"trino", (*environment).startTrino, onePage, []load{{clientCount: 1, pageCount: 5}, {clientCount: 10, pageCount: 1}}, false},
+			{"postgres_fdw", (*environment).startForeignTables, load{}, []load{onePage}, false},
 		},
 	}
 	var results []result
-	// The links to both servers at once would need over 20,000 file descriptors.
+	// The links of two servers, or of two cases, would need over 20,000 file descriptors at once.
 	for _, server := range slices.Sorted(maps.Keys(candidatesByServer)) {
-		candidates := slices.DeleteFunc(candidatesByServer[server], func(each candidate) bool { return !pattern.MatchString(each.name) })
-		b.Run(server, func(b *testing.B) { results = append(results, e.measureRounds(b, candidates)...) })
+		b.Run(server, func(b *testing.B) {
+			startServers := sync.OnceValue(func() environment { return startServers(b, server) })
+			for index, current := range searchCases {
+				candidates := slices.DeleteFunc(slices.Clone(candidatesByServer[server]), func(each candidate) bool {
+					return !products.MatchString(each.name) || index > 0 && !each.runsAllCases
+				})
+				if len(candidates) > 0 && cases.MatchString(current.name) {
+					servers := startServers()
+					b.Run(current.name, func(b *testing.B) {
+						results = append(results, loadCase(b, servers, current).measureRounds(b, candidates)...)
+					})
+				}
+			}
+		})
 	}
-	require.NotEmpty(b, results, "-products matches no product")
+	require.NotEmpty(b, results, "-products and -cases select no measurement")
 	require.NoError(b, writeReport(os.Stdout, results))
 	for _, measured := range results {
-		require.NoError(b, cmp.Or(measured.failures...), "%s with %d clients", measured.name, measured.clientCount)
+		require.NoError(b, cmp.Or(measured.failures...), "%s, case %s, with %d clients", measured.name, measured.caseName, measured.clientCount)
 	}
+}
+
+func startServers(b *testing.B, server string) environment {
+	if server == "postgres" {
+		return environment{postgres: testserver.StartPostgres(b, "--max_connections=2500", "--shared_buffers=2GB", "--jit=off", "--autovacuum=off")}
+	}
+	const javaOptions = "-Xms8g -Xmx8g"
+	return environment{openSearch: testserver.StartSizedOpenSearch(b, javaOptions), coordinator: testserver.StartSizedOpenSearch(b, javaOptions)}
 }
 
 // measureRounds starts candidates and measures them alternately.
@@ -167,7 +164,7 @@ func (e *environment) measureRounds(b *testing.B, candidates []candidate) []resu
 	// All products are warmed up before any is measured, so that the first does not pay for the JIT compilation of the sources.
 	products := make([]product, len(candidates))
 	for index, each := range candidates {
-		products[index] = each.start(b)
+		products[index] = each.start(e, b)
 		e.measure(b.Context(), each.name, products[index], load{clientCount: 1, pageCount: 1})
 		products[index].links.enableDelay()
 		for range initialWarmUpCount {

@@ -3,6 +3,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -18,17 +19,21 @@ import (
 )
 
 func (e *environment) startFedsearchOnOpenSearch(b *testing.B) product {
-	return startFedsearch(b, e.openSearch.Instance, "type: opensearch, url: 'http://%s', index: %s, id_field: id")
+	keysFormat := "type: opensearch, url: 'http://%s', index: %s, id_field: id"
+	if e.sourceCount > baseSourceCount {
+		keysFormat += ", limits: {max_concurrency: 32}" // The links have two file descriptors for each connection.
+	}
+	return e.startFedsearch(b, e.openSearch.Instance, keysFormat)
 }
 
 func (e *environment) startFedsearchOnPostgres(b *testing.B) product {
-	return startFedsearch(b, e.postgres.Instance,
+	return e.startFedsearch(b, e.postgres.Instance,
 		"type: postgres, dsn: 'postgres://postgres@%s/postgres?sslmode=disable', table: %s, id_column: id, limits: {max_concurrency: 32}")
 }
 
 // startFedsearch starts one node. keysFormat takes the address and the name of a source.
-func startFedsearch(b *testing.B, sources *testserver.Instance, keysFormat string) product {
-	sourceLinks, node := startLinks(b, sources.Address()), testserver.NewInstance(b, "engine")
+func (e *environment) startFedsearch(b *testing.B, sources *testserver.Instance, keysFormat string) product {
+	sourceLinks, node := e.startLinks(b, sources.Address()), testserver.NewInstance(b, "engine")
 	binary := *binaryPath
 	if binary == "" {
 		binary = testserver.BuildBinary(b)
@@ -36,18 +41,21 @@ func startFedsearch(b *testing.B, sources *testserver.Instance, keysFormat strin
 	}
 	configuration := "token_key_file: token.keys\nauth: {mode: none}\nmemory_limit: 4GiB\nsource_timeout: 30s\nsources:\n"
 	for index, proxy := range sourceLinks {
-		name := formatSourceName(index)
+		name := e.formatSourceName(index)
 		configuration += fmt.Sprintf("- {name: %s, max_cursor_bytes: 9, %s, %s}\n",
 			name, fmt.Sprintf(keysFormat, proxy.Addr(), name), testserver.CorpusFieldsYAML)
 	}
 	node.WriteFile("token.keys", token.GenerateKey())
-	node.StartServer(node.NewHTTPProbe("/readyz"), binary,
-		"serve", "--config", node.WriteFile("fedsearch.yaml", configuration), "--listen", node.Address())
+	configurationPath := node.WriteFile("fedsearch.yaml", configuration)
+	if e.sourceCount > baseSourceCount {
+		node.RunProgram(binary, "catalog", "--config", configurationPath)
+	}
+	node.StartServer(node.NewHTTPProbe("/readyz"), binary, "serve", "--config", configurationPath, "--listen", node.Address())
 	nodeClient, err := client.New("http://"+node.Address(), client.Options{HTTPClient: httpClient, MaxAttempts: 1})
 	require.NoError(b, err)
 
 	return product{
-		links: sourceLinks, sources: sources, coordinator: node, startTokens: listStartTokens(b, nodeClient),
+		links: sourceLinks, sources: sources, coordinator: node, startTokens: e.listStartTokens(b, nodeClient),
 		fetchPage: func(ctx context.Context, next position) ([]testserver.CorpusRow, string, error) {
 			page, err := nodeClient.Search(ctx, api.SearchRequest{PageToken: next.token, PageSize: new(pageSize)})
 			if err != nil {
@@ -67,13 +75,13 @@ func startFedsearch(b *testing.B, sources *testserver.Instance, keysFormat strin
 	}
 }
 
-func listStartTokens(b *testing.B, nodeClient *client.Client) []string {
+func (e *environment) listStartTokens(b *testing.B, nodeClient *client.Client) []string {
 	tokens := make([]string, startCount)
-	request := api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(startInterval)}
+	request := api.SearchRequest{Query: cmp.Or(e.word, "*"), Order: api.OrderOldest, PageSize: new(e.startInterval)}
 	for index := range tokens {
 		page, err := nodeClient.Search(b.Context(), request)
 		require.NoError(b, err)
-		require.Len(b, page.Rows, startInterval)
+		require.Len(b, page.Rows, e.startInterval)
 		tokens[index], request = page.NextPageToken, api.SearchRequest{PageToken: page.NextPageToken}
 	}
 	return tokens

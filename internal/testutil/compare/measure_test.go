@@ -23,8 +23,8 @@ type load struct {
 }
 
 type result struct {
-	name        string
-	clientCount int
+	name, caseName string
+	clientCount    int
 	// latencies is sorted. A page that failed counts as pageTimeout.
 	latencies []time.Duration
 	failures  []error
@@ -47,7 +47,7 @@ func (p product) readUsage() usage {
 }
 
 func (e *environment) measure(ctx context.Context, name string, subject product, current load) result {
-	measured, before := result{name: name, clientCount: current.clientCount}, subject.readUsage()
+	measured, before := result{name: name, caseName: e.name, clientCount: current.clientCount}, subject.readUsage()
 	var (
 		group sync.WaitGroup
 		mutex sync.Mutex
@@ -57,7 +57,7 @@ func (e *environment) measure(ctx context.Context, name string, subject product,
 		group.Go(func() {
 			// A single client starts at page 2,000.
 			startIndex := (startCount/2 - 1 + client) % startCount
-			next := position{offset: (startIndex + 1) * startInterval}
+			next := position{offset: (startIndex + 1) * e.startInterval}
 			if subject.startTokens != nil {
 				next.token = subject.startTokens[startIndex]
 			}
@@ -107,15 +107,15 @@ func (r result) getPercentile(percent int) time.Duration {
 }
 
 func writeReport(output io.Writer, results []result) error {
-	fmt.Fprintf(output, "\nPages of %d rows, oldest first, from %d sources of %d rows at %v to %v. Every row is checked.\n"+
+	fmt.Fprintf(output, "\nPages of %d rows, oldest first, from sources with %d rows in all, at %v to %v. Every row is checked.\n"+
 		"Round trips: the median over the slowest link. In one: pages too fast for a second round trip, even to the nearest source.\n\n",
-		pageSize, sourceCount, *rowsPerSource, minRoundTrip, maxRoundTrip)
+		pageSize, baseSourceCount**rowsPerSource, minRoundTrip, maxRoundTrip)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "product\tclients\tpages\tfailed\tround trips\tin one\tKB a page\tmedian ms\tp99 ms\tpages/s\tsource CPU ms\town CPU ms\t")
+	fmt.Fprintln(table, "case\tproduct\tclients\tpages\tfailed\tround trips\tin one\tKB a page\tmedian ms\tp99 ms\tpages/s\tsource CPU ms\town CPU ms\t")
 	for _, r := range results {
 		pageCount := len(r.latencies)
 		fastCount, _ := slices.BinarySearch(r.latencies, maxRoundTrip+minRoundTrip)
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.2f\t%d%%\t%d\t%d\t%d\t%.2f\t%d\t%d\t\n", r.name, r.clientCount, pageCount, len(r.failures),
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%.2f\t%d%%\t%d\t%d\t%d\t%.2f\t%d\t%d\t\n", r.caseName, r.name, r.clientCount, pageCount, len(r.failures),
 			float64(r.getPercentile(50))/float64(maxRoundTrip), 100*fastCount/pageCount, r.byteCount/int64(pageCount)/1000,
 			r.getPercentile(50).Milliseconds(), r.getPercentile(99).Milliseconds(), float64(pageCount-len(r.failures))/r.elapsed.Seconds(),
 			r.sourceCPU.Milliseconds()/int64(pageCount), r.coordinatorCPU.Milliseconds()/int64(pageCount))

@@ -53,15 +53,15 @@ query.reuse-connection=false
 func (e *environment) startTrino(b *testing.B) product {
 	prefix := testserver.FindCondaPrefix(b, "trino-server")
 	home := filepath.Join(prefix, "opt", "trino-server")
-	sourceLinks, server := startLinks(b, e.postgres.Address()), testserver.NewInstance(b, "trino")
+	sourceLinks, server := e.startLinks(b, e.postgres.Address()), testserver.NewInstance(b, "trino")
 	plugins := server.MakeDirectory("plugin")
 	require.NoError(b, os.Symlink(filepath.Join(home, "plugin", "postgresql"), filepath.Join(plugins, "postgresql")))
 	server.WriteFile("etc/config.properties", fmt.Sprintf(trinoConfiguration, server.Port, plugins))
 	for index, proxy := range sourceLinks {
-		server.WriteFile("etc/catalog/"+formatSourceName(index)+".properties", fmt.Sprintf(trinoCatalog, proxy.Addr()))
+		server.WriteFile("etc/catalog/"+e.formatSourceName(index)+".properties", fmt.Sprintf(trinoCatalog, proxy.Addr()))
 	}
 	readTable := func(index int) error {
-		_, err := queryTrino(b.Context(), server, fmt.Sprintf("SELECT * FROM %s.public.%[1]s LIMIT 1", formatSourceName(index)))
+		_, err := queryTrino(b.Context(), server, fmt.Sprintf("SELECT * FROM %s.public.%[1]s LIMIT 1", e.formatSourceName(index)))
 		return err
 	}
 	// Without node.bind-ip the server listens on every interface.
@@ -71,7 +71,7 @@ func (e *environment) startTrino(b *testing.B) product {
 		"-Dnode.internal-address=127.0.0.1", "-Dnode.external-address=127.0.0.1", "io.trino.server.TrinoServer")
 	// This fills the cache of each catalog's metadata.
 	var group errgroup.Group
-	for index := range sourceCount {
+	for index := range e.sourceCount {
 		group.Go(func() error { return readTable(index) })
 	}
 	require.NoError(b, group.Wait())
@@ -79,10 +79,10 @@ func (e *environment) startTrino(b *testing.B) product {
 	return product{links: sourceLinks, sources: e.postgres.Instance, coordinator: server, fetchPage: func(ctx context.Context, next position) ([]testserver.CorpusRow, string, error) {
 		var branches []string
 		last := "TIMESTAMP '" + next.last.Time.Format("2006-01-02 15:04:05.000000") + " UTC'"
-		for index := range sourceCount {
+		for index := range e.sourceCount {
 			// An OR of the two ranges would keep the LIMIT from being pushed down.
 			for _, condition := range []string{fmt.Sprintf("time = %s AND id > %d", last, next.last.ID), "time > " + last} {
-				branches = append(branches, fmt.Sprintf("SELECT * FROM %s.public.%[1]s WHERE %s", formatSourceName(index), condition))
+				branches = append(branches, fmt.Sprintf("SELECT * FROM %s.public.%[1]s WHERE %s", e.formatSourceName(index), condition))
 			}
 		}
 		data, err := queryTrino(ctx, server,

@@ -53,7 +53,8 @@ path.data: %s
 path.logs: %s
 cluster.routing.allocation.disk.threshold_enabled: false
 indices.breaker.total.use_real_memory: false
-thread_pool.search.queue_size: 50000
+thread_pool.search.queue_size: 500000
+http.max_initial_line_length: 16kb
 `, server.Port, transportPort, server.MakeDirectory("data"), server.MakeDirectory("logs")))
 	server.Environment = []string{
 		"OPENSEARCH_JAVA_HOME=" + filepath.Join(prefix, "lib", "jvm"),

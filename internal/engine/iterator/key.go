@@ -39,6 +39,9 @@ func (k Key) GetValue() int64 { return int64(k.Major ^ keyBias) }
 // HasValue reports whether k is neither FirstKey nor LastKey.
 func (k Key) HasValue() bool { return k != FirstKey && k != LastKey }
 
+// IsValid reports whether Minor is within its range.
+func (k Key) IsValid() bool { return k.Minor < minorScale }
+
 // GetSuccessor returns the least key after k, which has a value.
 func (k Key) GetSuccessor() Key {
 	if k.Minor == minorScale-1 {

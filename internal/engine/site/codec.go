@@ -13,7 +13,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
-	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -22,19 +21,20 @@ import (
 const Version = 3
 
 const (
-	// MaxFrameBytes bounds an encoded frame. It holds a row of the greatest max_row_bytes, and the rest of its batch.
-	MaxFrameBytes = 272 << 20
+	// MaxBlockBytes bounds a block. It holds a row of the greatest max_row_bytes, and the rest of its batch.
+	MaxBlockBytes = 272 << 20
+	// MaxPooledBlockBytes bounds the buffers that are kept for later blocks.
+	MaxPooledBlockBytes = 512 << 10
 	// MaxStreamCount bounds the streams of a request, and maxOverlayCount the gateways that are nested.
 	MaxStreamCount  = 2048
 	maxOverlayCount = 16
-	maxDetailBytes  = 4 << 10
 
-	frameHeaderBytes = 4
-	// compressedFlag is the bit of a frame's header that marks a zstd frame.
+	blockHeaderBytes = 4
+	// compressedFlag is the bit of a block's header that marks a zstd frame.
 	compressedFlag = 1 << 31
-	// minCompressedFrameBytes is the size below which compression saves less than its header.
-	minCompressedFrameBytes = 400
-	// readStepBytes is the memory that a frame's header can claim before any of its bytes have arrived.
+	// minCompressedBlockBytes is the size below which compression saves less than its header.
+	minCompressedBlockBytes = 400
+	// readStepBytes is the memory that a block's header can claim before any of its bytes have arrived.
 	readStepBytes = 256 << 10
 )
 
@@ -52,7 +52,7 @@ var (
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxFrameBytes), zstd.WithDecoderConcurrency(0))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxBlockBytes), zstd.WithDecoderConcurrency(0))
 		return decoder
 	})
 )
@@ -110,40 +110,89 @@ func (s *Stream) validate(filterCount int) error {
 	return nil
 }
 
-// AppendFrame appends a header of 4 bytes, which holds the length of the encoding of frame, and that encoding.
-func AppendFrame(buffer []byte, frame *Frame, mayCompress bool) []byte {
-	start := len(buffer) + frameHeaderBytes
-	buffer = structcodec.Append(append(buffer, 0, 0, 0, 0), frame)
-	header := uint32(len(buffer) - start)
-	if end := len(buffer); mayCompress && header >= minCompressedFrameBytes {
-		buffer = Compress(buffer, buffer[start:end])
-		buffer = append(buffer[:start], buffer[end:]...)
-		header = uint32(len(buffer)-start) | compressedFlag
-	}
-	binary.BigEndian.PutUint32(buffer[start-frameHeaderBytes:], header)
-	return buffer
+// A reply is a sequence of blocks. A block is a header of 4 bytes, which holds its length, and the encodings of one or more
+// frames. The frames of a block are compressed together, which costs less than half as much as one at a time.
+
+// BlockWriter gathers the frames of one block.
+type BlockWriter struct {
+	// buffer is empty, or starts with the space of the header.
+	buffer []byte
 }
+
+// AddFrame appends frame to the block.
+func (w *BlockWriter) AddFrame(frame *Frame) {
+	if len(w.buffer) == 0 {
+		w.buffer = append(w.buffer, 0, 0, 0, 0)
+	}
+	w.buffer = structcodec.Append(w.buffer, frame)
+}
+
+// GetByteCount returns the size of the block before compression. It is zero without a frame.
+func (w *BlockWriter) GetByteCount() int { return len(w.buffer) }
+
+// GetCapacity returns the memory that w holds.
+func (w *BlockWriter) GetCapacity() int { return cap(w.buffer) }
+
+// TakeBlock returns the block, which must have a frame, and starts the next. The result is valid until AddFrame is called.
+func (w *BlockWriter) TakeBlock(mayCompress bool) []byte {
+	block, end := w.buffer, len(w.buffer)
+	header := uint32(end - blockHeaderBytes)
+	if mayCompress && header >= minCompressedBlockBytes {
+		w.buffer = Compress(append(w.buffer, 0, 0, 0, 0), w.buffer[blockHeaderBytes:])
+		block = w.buffer[end:]
+		header = uint32(len(block)-blockHeaderBytes) | compressedFlag
+	}
+	binary.BigEndian.PutUint32(block, header)
+	w.buffer = w.buffer[:0]
+	return block
+}
+
+// AppendFrame appends a block that holds only frame.
+func AppendFrame(buffer []byte, frame *Frame, mayCompress bool) []byte {
+	var writer BlockWriter
+	writer.AddFrame(frame)
+	return append(buffer, writer.TakeBlock(mayCompress)...)
+}
+
+// blockBuffers holds a block as it has arrived, and decompressed.
+type blockBuffers struct{ encoded, decompressed []byte }
+
+var blockBufferPool = sync.Pool{New: func() any { return &blockBuffers{} }}
 
 // FrameReader decodes the reply to Request.
 type FrameReader struct {
 	Request *Request
 	Body    io.Reader
-	// The buffers are reused for the next frame.
-	encoded, decompressed []byte
+	header  [blockHeaderBytes]byte
+	// buffers is nil between two blocks, so that a reply that waits holds none. remainder is the part that is not decoded.
+	buffers   *blockBuffers
+	remainder []byte
+	// streams is parallel to Request.Streams.
+	streams []streamChecker
 }
 
-// ReadFrame returns the next frame, or io.EOF after the last. Its Batch has a Resumer, and indexes that are within its rows.
-func (r *FrameReader) ReadFrame() (*Frame, error) {
-	encoded, err := r.readEncoding()
-	if err != nil {
-		return nil, err
+// ReadFrame returns the next frame, or io.EOF after the last. Its Batch has a Resumer, and has passed streamChecker.
+func (r *FrameReader) ReadFrame() (_ *Frame, err error) {
+	if r.buffers == nil {
+		if r.remainder, err = r.readBlock(); err != nil {
+			return nil, err
+		}
 	}
 	frame := &Frame{}
-	remainder, err := structcodec.Decode(encoded, frame)
-	if err != nil || len(remainder) > 0 || frame.StreamIndex < 0 || frame.StreamIndex >= len(r.Request.Streams) {
+	r.remainder, err = structcodec.Decode(r.remainder, frame)
+	if len(r.remainder) == 0 {
+		if cap(r.buffers.encoded)+cap(r.buffers.decompressed) <= MaxPooledBlockBytes {
+			blockBufferPool.Put(r.buffers)
+		}
+		r.buffers, r.remainder = nil, nil
+	}
+	if err != nil || frame.StreamIndex < 0 || frame.StreamIndex >= len(r.Request.Streams) {
 		return nil, fmt.Errorf("%w: a frame cannot be decoded", ErrMalformed)
 	}
-	if err := frame.validate(&r.Request.Streams[frame.StreamIndex]); err != nil {
+	if r.streams == nil {
+		r.streams = make([]streamChecker, len(r.Request.Streams))
+	}
+	if err := r.streams[frame.StreamIndex].checkFrame(frame, &r.Request.Streams[frame.StreamIndex]); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	if frame.Batch != nil {
@@ -152,99 +201,34 @@ func (r *FrameReader) ReadFrame() (*Frame, error) {
 	return frame, nil
 }
 
-func (r *FrameReader) readEncoding() (_ []byte, err error) {
-	r.encoded = slices.Grow(r.encoded[:0], frameHeaderBytes)[:frameHeaderBytes]
-	if _, err := io.ReadFull(r.Body, r.encoded); err != nil {
+// readBlock sets r.buffers, and returns the frames of the next block.
+func (r *FrameReader) readBlock() (_ []byte, err error) {
+	if _, err := io.ReadFull(r.Body, r.header[:]); err != nil {
 		return nil, err
 	}
-	header := binary.BigEndian.Uint32(r.encoded)
+	header := binary.BigEndian.Uint32(r.header[:])
 	length := int(header &^ compressedFlag)
-	if length > MaxFrameBytes {
-		return nil, fmt.Errorf("%w: a frame has %d bytes, expected at most %d", ErrMalformed, length, MaxFrameBytes)
+	if length > MaxBlockBytes {
+		return nil, fmt.Errorf("%w: a block has %d bytes, expected at most %d", ErrMalformed, length, MaxBlockBytes)
 	}
-	for r.encoded = r.encoded[:0]; len(r.encoded) < length; {
-		start := len(r.encoded)
+	buffers := blockBufferPool.Get().(*blockBuffers)
+	for buffers.encoded = buffers.encoded[:0]; len(buffers.encoded) < length; {
+		start := len(buffers.encoded)
 		stepBytes := min(length-start, max(start, readStepBytes))
-		r.encoded = slices.Grow(r.encoded, stepBytes)[:start+stepBytes]
-		if _, err := io.ReadFull(r.Body, r.encoded[start:]); errors.Is(err, io.EOF) {
+		buffers.encoded = slices.Grow(buffers.encoded, stepBytes)[:start+stepBytes]
+		if _, err := io.ReadFull(r.Body, buffers.encoded[start:]); errors.Is(err, io.EOF) {
 			return nil, io.ErrUnexpectedEOF
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	if header&compressedFlag == 0 {
-		return r.encoded, nil
-	}
-	if r.decompressed, err = getDecoder().DecodeAll(r.encoded, r.decompressed[:0]); err != nil {
-		return nil, fmt.Errorf("%w: a frame cannot be decompressed", ErrMalformed)
-	}
-	return r.decompressed, nil
-}
-
-// ForwardedCodes lists the failures that a gateway reports on behalf of its source.
-var ForwardedCodes = []api.SourceCode{
-	api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited, api.SourceOverlongPage, api.SourceCursorLoop,
-	api.SourceInvalidResponse, api.SourceCursorExpired, api.SourceChanged, api.SourceReconfigured,
-}
-
-func (f *Frame) validate(asked *Stream) error {
-	if f.End != nil && f.End.Failure != nil {
-		if failure := f.End.Failure; !slices.Contains(ForwardedCodes, failure.Code) || len(failure.Detail) > maxDetailBytes {
-			return errors.New("a failure has an unknown code, or too long a detail")
+	block := buffers.encoded
+	if header&compressedFlag != 0 {
+		if buffers.decompressed, err = getDecoder().DecodeAll(block, buffers.decompressed[:0]); err != nil {
+			return nil, fmt.Errorf("%w: a block cannot be decompressed", ErrMalformed)
 		}
+		block = buffers.decompressed
 	}
-	if f.Batch == nil {
-		return nil
-	}
-	if f.StreamFormat>>source.StreamFormatWidth != 0 || len(f.Batch.Rows) > 0 {
-		return errors.New("a batch has an invalid stream format, or rows that do not match")
-	}
-	if !hasValidIndexes(f.Batch, f.Checkpoints) {
-		return errors.New("the row indexes of a batch are out of order or out of range")
-	}
-	return validateMatches(f.Batch, f.Checkpoints, asked)
-}
-
-func hasValidIndexes(batch *iterator.Batch, checkpoints iterator.Checkpoints) bool {
-	rowCount := batch.RowCount
-	hasUnknownReason := func(row iterator.UnreadRow) bool { return int(row.Reason) >= len(source.UnreadCounts{}) }
-	return rowCount >= 0 && !slices.ContainsFunc(batch.UnreadRows, hasUnknownReason) &&
-		hasAscendingIndexes(batch.Matches, rowCount, func(match *iterator.Match) int { return match.Index }) &&
-		hasAscendingIndexes(batch.UnreadRows, rowCount, func(row *iterator.UnreadRow) int { return row.Index }) &&
-		hasAscendingIndexes(checkpoints, rowCount+1, func(checkpoint *iterator.Checkpoint) int { return checkpoint.RowCount })
-}
-
-// validateMatches checks what the merge and a response rely on: a checkpoint after each match, and fields that are an object.
-func validateMatches(batch *iterator.Batch, checkpoints iterator.Checkpoints, asked *Stream) error {
-	for index := range batch.Matches {
-		match := &batch.Matches[index]
-		checkpoint, _ := checkpoints.GetContinuation(match.Index + 1)
-		if asked.hasMatchCheckpoints() && checkpoint.RowCount != match.Index+1 {
-			return fmt.Errorf("match %d of a batch has no checkpoint", index+1)
-		}
-		if match.Read != nil || !asked.OmitsContent && !isObject(match.Fields) {
-			return fmt.Errorf("the fields of match %d of a batch are not a JSON object", index+1)
-		}
-	}
-	return nil
-}
-
-func isObject(text []byte) bool {
-	if len(text) == 0 || text[0] != '{' {
-		return false
-	}
-	length, err := record.SkipValue(text)
-	return err == nil && length == len(text)
-}
-
-func hasAscendingIndexes[T any](elements []T, end int, getIndex func(*T) int) bool {
-	previous := -1
-	for index := range elements {
-		current := getIndex(&elements[index])
-		if current <= previous || current >= end {
-			return false
-		}
-		previous = current
-	}
-	return true
+	r.buffers = buffers
+	return block, nil
 }

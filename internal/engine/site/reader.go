@@ -12,8 +12,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// checkpointOverheadBytes is the memory of a checkpoint besides its text.
-const checkpointOverheadBytes = 56
+// batchOverheadBytes is the memory of an empty batch, and checkpointOverheadBytes that of a checkpoint besides its text.
+const batchOverheadBytes, checkpointOverheadBytes = 256, 56
 
 // BatchSource is a stream.Reader or a Reader.
 type BatchSource interface {
@@ -247,7 +247,8 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 	return nil
 }
 
-func measureFrame(frame *Frame) (byteCount int) {
+func measureFrame(frame *Frame) int {
+	byteCount := batchOverheadBytes
 	for index := range frame.Batch.Matches {
 		match := &frame.Batch.Matches[index]
 		byteCount += stream.MatchOverheadBytes + len(match.ID) + len(match.Fields) + len(match.Locator)

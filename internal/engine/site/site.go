@@ -125,6 +125,11 @@ type Stream struct {
 // hasMatchCheckpoints reports whether the batches of s have a checkpoint after each match. A count consumes whole batches.
 func (s *Stream) hasMatchCheckpoints() bool { return !s.OmitsContent && len(s.Locators) == 0 }
 
+// HasOrderedKeys reports whether the keys of the matches of s must ascend within one reply.
+func (s *Stream) HasOrderedKeys() bool {
+	return s.Method.Order != source.OrderSource && len(s.Locators) == 0
+}
+
 // Frame is one element of a reply. The frames of different streams may come in any order. One with neither Batch nor End
 // is a heartbeat.
 type Frame struct {

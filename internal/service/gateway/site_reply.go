@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -20,16 +18,9 @@ import (
 )
 
 const (
-	// firstHeartbeatDelay bounds the time to the header of a reply. The node hedges a request whose header is late, which then
-	// says something about the link or this process, and nothing about a source.
-	firstHeartbeatDelay = 25 * time.Millisecond
 	// A site request leases siteLeaseBytes, and streamLeaseBytes for the goroutines and the parser of each stream.
 	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
-	// maxPooledFrameBytes bounds the buffers that are kept for later frames.
-	maxPooledFrameBytes = 256 << 10
 )
-
-var frameBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // siteReply is the reply to one site.Request.
 type siteReply struct {
@@ -43,17 +34,8 @@ type siteReply struct {
 	startTime       time.Time
 	maxScanRequests int
 	// relay sends the streams whose source is another gateway.
-	relay *site.Dispatcher
-	// waitingCount counts the frames that wait for the mutex. The last of them flushes.
-	waitingCount atomic.Int64
-
-	// mutex guards the remaining fields.
-	mutex     sync.Mutex
-	writer    http.ResponseWriter
-	heartbeat *time.Timer
-	openCount int
-	// hasFlushed is true if a frame has been sent since the last heartbeat.
-	hasFlushed, isClosed bool
+	relay  *site.Dispatcher
+	frames *frameSender
 }
 
 // serveSite serves POST /_site.
@@ -96,9 +78,10 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 		return err
 	}
 	defer lease.Release()
-	reply := &siteReply{gateway: g, generation: current, request: request, writer: writer, openCount: len(request.Streams), startTime: time.Now()}
+	reply := &siteReply{gateway: g, generation: current, request: request, startTime: time.Now()}
 	reply.ctx, reply.cancel = context.WithCancel(httpRequest.Context())
 	defer reply.cancel()
+	reply.frames = &frameSender{writer: writer, mayCompress: request.AcceptsCompression, cancel: reply.cancel}
 	writer.Header().Set("Content-Type", native.SiteMediaType)
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
 	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))
@@ -153,25 +136,25 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 			current.ctx, current.cancel = context.WithCancelCause(current.ctx)
 		}
 	}
-	r.mutex.Lock()
-	r.heartbeat = time.AfterFunc(firstHeartbeatDelay, r.sendHeartbeat)
-	r.mutex.Unlock()
-	defer r.close()
+	r.frames.start(r.failSilentStreams)
+	defer r.frames.close()
 	var all, members []*siteStream
 	for index := range r.streams {
 		if all = append(all, &r.streams[index]); request.Streams[index].Demand.Goal.MatchCount > 0 {
 			members = append(members, &r.streams[index])
 		}
 	}
-	for round := all; len(round) > 0; round = planRound(members) {
+	for round := all; len(round) > 0; {
 		var running sync.WaitGroup
 		for _, current := range round[1:] {
 			running.Go(current.serve)
 		}
 		round[0].serve()
 		running.Wait()
+		if round = planRound(members); len(round) > 0 { // The page may need none of the next round.
+			r.frames.flush()
+		}
 	}
-	r.waitingCount.Add(1) // The end of the handler flushes these frames.
 	for _, member := range members {
 		if !member.hasEnded {
 			member.finish(nil)
@@ -179,61 +162,8 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	}
 }
 
-// close returns the writer to net/http.
-func (r *siteReply) close() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isClosed = true
-	r.heartbeat.Stop()
-}
-
-var errNodeGone = errors.New("the node does not read the reply")
-
-// writeFrame sends frame. It is safe for concurrent use.
-func (r *siteReply) writeFrame(frame *site.Frame) error {
-	buffer := frameBufferPool.Get().(*[]byte)
-	*buffer = site.AppendFrame((*buffer)[:0], frame, r.request.AcceptsCompression)
-	if cap(*buffer) <= maxPooledFrameBytes {
-		defer frameBufferPool.Put(buffer)
-	}
-	r.waitingCount.Add(1)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if frame.End != nil {
-		r.openCount--
-	}
-	// The end of the handler flushes the last frame, together with the end of the body.
-	return r.write(*buffer, r.waitingCount.Add(-1) == 0 && r.openCount > 0)
-}
-
-// write requires the mutex.
-func (r *siteReply) write(encoded []byte, shouldFlush bool) error {
-	_, err := timedWriter{r.writer}.Write(encoded)
-	if err == nil && shouldFlush {
-		err, r.hasFlushed = http.NewResponseController(r.writer).Flush(), true
-	}
-	if err != nil {
-		r.cancel()
-		return errNodeGone
-	}
-	return nil
-}
-
-// sendHeartbeat shows the node that this process is alive, and fails the streams whose sources have been silent for the
-// node's timeout.
-func (r *siteReply) sendHeartbeat() {
-	const interval = site.HeartbeatInterval / 2
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isClosed {
-		return
-	}
-	defer r.heartbeat.Reset(interval)
-	if r.hasFlushed {
-		r.hasFlushed = false
-	} else {
-		_ = r.write(site.AppendFrame(nil, &site.Frame{}, false), true) // It has cancelled the streams.
-	}
+// failSilentStreams is called in each interval, and fails the streams whose sources have been silent for the node's timeout.
+func (r *siteReply) failSilentStreams(interval time.Duration) {
 	for index := range r.streams {
 		current := &r.streams[index]
 		if current.progress == nil {

@@ -88,7 +88,7 @@ func (s *siteStream) finish(err error) {
 	}
 	if !s.hasEnded {
 		s.hasEnded = true
-		_ = s.reply.writeFrame(&site.Frame{StreamIndex: s.index, End: end}) // The node has gone.
+		_ = s.reply.frames.sendFrame(&site.Frame{StreamIndex: s.index, End: end}) // The node has gone.
 	}
 }
 
@@ -156,6 +156,12 @@ func (s *siteStream) serveDemand(ctx context.Context) error {
 		if err := s.checkStreamFormat(batch.RowCount > 0); err != nil {
 			return err
 		}
+		if s.asked.HasOrderedKeys() && len(batch.Matches) > 0 && batch.Matches[0].Key.Compare(s.sent.LowerBound) < 0 {
+			// A gateway behind this one has resumed, and found a row that has arrived since. It must start the node's next request.
+			s.Release(batch.ByteCount)
+			s.maxReplyCount, s.lacksHint = 0, false
+			return nil
+		}
 		if err := s.sendBatch(batch); err != nil {
 			return err
 		}
@@ -197,7 +203,7 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	if s.hasReachedLimit() || s.sent.CountMissingRows(&s.demand) == 0 && !s.mayExtend() {
 		frame.End, s.hasEnded = &site.StreamEnd{Work: s.work.GetTotals()}, true
 	}
-	return s.reply.writeFrame(frame)
+	return s.reply.frames.sendFrame(frame)
 }
 
 func (s *siteStream) countBatch(batch *iterator.Batch) {

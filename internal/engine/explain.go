@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -44,10 +45,11 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	if err != nil {
 		return nil, err
 	}
+	countContext := site.NewDispatcher(ctx, site.Options{CallerID: caller.ID, Linger: site.SharedLinger}).ShareCounts(ctx)
 	addHits := func(index int, definition *stream.Definition, entry *api.SourceExplanation) {
 		removeUnpushedPredicates(ctx, definition, entry)
 		if request.Count {
-			current.countHits(ctx, index, definition, entry)
+			current.countHits(countContext, index, definition, entry)
 		}
 	}
 	walkPlan, sources := current.token.Plan, current.explainSources(addHits)

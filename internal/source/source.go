@@ -98,6 +98,8 @@ type PageRequest struct {
 	Residual query.Filter
 	// OmitsContent is an optional hint: the caller only counts the rows, so one that passes Residual may be reduced likewise.
 	OmitsContent bool
+	// IsProbe is an optional hint: the request only checks the health of the source, and may wait briefly for those of others.
+	IsProbe bool
 	// RetainedFields are further fields that a reduced row must hold, because the caller derives the time from them.
 	RetainedFields []string
 	// KeepsSourceOrder is true if the walk began with token format 1. See NeedsFormat1Rows.

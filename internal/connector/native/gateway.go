@@ -147,14 +147,7 @@ func (c *gatewayConnector) CountRows(ctx context.Context, filter query.Filter) (
 	if !c.options.Count {
 		return api.HitCount{}, errors.ErrUnsupported
 	}
-	header := identityHeader.Clone()
-	header.Set(GatewayHeartbeatHeader, "true")
-	response, err := c.postToEndpoint(ctx, "count", header, encodeCountRequest(filter))
-	if err != nil {
-		return api.HitCount{}, err
-	}
-	defer response.Body.Close()
-	return parseCountReply(response, true)
+	return site.CountRows(ctx, c, filter)
 }
 
 // postToEndpoint returns a response with status 200 from the source's endpoint with this name.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -170,9 +169,6 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 			"and manifests do not state its scope; upgrade the gateway, and " + reprintAdvice}}
 	}
 	current, err := c.fetchDescription(ctx)
-	if errors.Is(err, errUnknownEndpoint) {
-		return []source.Finding{{IsFault: true, Message: "the gateway is older than its entry; upgrade it"}}
-	}
 	if err != nil {
 		return []source.Finding{{IsFault: true, Message: fmt.Sprintf("the gateway does not describe its source: %v", err)}}
 	}

@@ -2,11 +2,9 @@ package native
 
 import (
 	"context"
-	"errors"
 	"net/url"
 	"strconv"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -28,9 +26,6 @@ func encodeRecordRequest(id string) []byte {
 
 func (c recordGatewayConnector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
 	response, err := c.postToEndpoint(ctx, "record", compressionHeader, encodeRecordRequest(id))
-	if errors.Is(err, errUnknownEndpoint) { // The caller then searches for the id, which any gateway can serve.
-		return errors.ErrUnsupported
-	}
 	if err != nil {
 		return err
 	}
@@ -47,9 +42,6 @@ func (c recordGatewayConnector) OpenContent(ctx context.Context, id string) (*so
 	// A download has no heartbeat while it waits for a slot at the gateway, which applies its own timeout to the source.
 	defer source.GetMonitor(ctx).SuspendTimeout()()
 	response, err := c.postToEndpoint(ctx, "content", identityHeader, encodeRecordRequest(id))
-	if errors.Is(err, errUnknownEndpoint) { // The row must not pass for an original that may exist.
-		return nil, source.Errorf(api.SourceReconfigured, "its gateway is too old to serve originals; upgrade the gateway")
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -21,12 +21,6 @@ const (
 
 const maxProblemBytes = 4 << 10
 
-// errUnknownEndpoint is part of the failure of a request that the gateway's release does not know.
-var errUnknownEndpoint = errors.New("the gateway has no such endpoint")
-
-// GatewayHeartbeatHeader marks a request for a count that accepts a heartbeat and a late problem. An older gateway ignores it.
-const GatewayHeartbeatHeader = "Fedsearch-Heartbeat"
-
 // GatewayProblem is the body of a gateway's failure.
 type GatewayProblem struct { //nolint:errname // It extends api.Problem.
 	api.Problem
@@ -40,9 +34,6 @@ func readGatewayFailure(response *http.Response, failure *source.Error) error {
 	body, err := httpsource.BufferBody(response, maxProblemBytes, nil)
 	problem := decodeGatewayProblem(body)
 	if reported := problem.getSourceError(); err == nil && reported != nil {
-		if forwarded, isFailure := errors.AsType[*source.Error](reported); isFailure {
-			forwarded.RetryAfter = failure.RetryAfter // An older gateway states it only in the header.
-		}
 		return reported
 	}
 	if problem.Code == api.CodeInvalidRequest || problem.Code == api.CodeRequestTooLarge {
@@ -50,7 +41,6 @@ func readGatewayFailure(response *http.Response, failure *source.Error) error {
 	}
 	if response.StatusCode == http.StatusNotFound {
 		failure.Detail += "; check url, and that the gateway runs the same release as this node"
-		return errors.Join(failure, errUnknownEndpoint)
 	}
 	return failure
 }
@@ -83,10 +73,6 @@ func (p *replyParser) parseLateProblem() error {
 	if err != nil {
 		return err
 	}
-	return convertLateProblem(literal)
-}
-
-func convertLateProblem(literal []byte) error {
 	if reported := decodeGatewayProblem(literal).getSourceError(); reported != nil {
 		return reported
 	}

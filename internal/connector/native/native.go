@@ -192,5 +192,5 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 		return api.HitCount{}, err
 	}
 	defer response.Body.Close()
-	return parseCountReply(response, false)
+	return parseCountReply(response)
 }

@@ -27,8 +27,6 @@ const (
 	// maxCursorExpansion is the size of a byte as a JSON escape.
 	maxCursorExpansion = 6
 	maxCountReplyBytes = 64 << 10
-	// maxCountHeartbeatBytes holds the whitespace that a gateway sends in half an hour.
-	maxCountHeartbeatBytes = 4 << 20
 	// A row is parsed up to oversizedRowFactor times max_row_bytes, within maxOversizedRowBytes.
 	oversizedRowFactor   = 16
 	maxOversizedRowBytes = 64 << 20
@@ -231,20 +229,10 @@ func appendStringValue(buffer, literal []byte) ([]byte, bool) {
 	return record.AppendUnescaped(buffer, literal[1:len(literal)-1]), true
 }
 
-func parseCountReply(response *http.Response, isFromGateway bool) (api.HitCount, error) {
-	maxBytes := int64(maxCountReplyBytes)
-	if isFromGateway {
-		maxBytes += maxCountHeartbeatBytes
-	}
-	body, err := httpsource.BufferBody(response, maxBytes, nil)
+func parseCountReply(response *http.Response) (api.HitCount, error) {
+	body, err := httpsource.BufferBody(response, maxCountReplyBytes, nil)
 	if err != nil {
 		return api.HitCount{}, err
-	}
-	var late struct {
-		Problem json.RawMessage `json:"problem"`
-	}
-	if isFromGateway && json.Unmarshal(body, &late) == nil && late.Problem != nil {
-		return api.HitCount{}, convertLateProblem(late.Problem)
 	}
 	if string(bytes.TrimSpace(body)) == "null" {
 		return api.HitCount{}, errors.ErrUnsupported

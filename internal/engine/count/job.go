@@ -20,8 +20,6 @@ const (
 	// A report follows progress within reportInterval, and another report within maxSilence.
 	reportInterval = 250 * time.Millisecond
 	maxSilence     = 5 * time.Second
-	// siteLinger is how long a demand waits for those of the site's other sources.
-	siteLinger = 20 * time.Millisecond
 	// admissionBytes is all that a count needs to start.
 	admissionBytes = 1 << 20
 )
@@ -91,7 +89,8 @@ func Run(ctx context.Context, options Options, start Progress, report func(Progr
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	j.dispatcher = site.NewDispatcher(ctx, site.Options{CallerID: j.CallerID, AllowIncomplete: j.AllowIncomplete, Linger: siteLinger})
+	j.dispatcher = site.NewDispatcher(ctx, site.Options{CallerID: j.CallerID, AllowIncomplete: j.AllowIncomplete, Linger: site.SharedLinger})
+	ctx = j.dispatcher.ShareCounts(ctx)
 	counters := j.openSources()
 	results := make(chan error, len(counters))
 	for _, counter := range counters {

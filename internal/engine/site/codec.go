@@ -104,8 +104,10 @@ func (s *Stream) validate(filterCount int) error {
 		return fmt.Errorf("it has %d locators, expected at most %d", len(s.Locators), api.MaxPageSize)
 	case len(s.Overlays) > maxOverlayCount:
 		return fmt.Errorf("it has %d overlays, expected at most %d", len(s.Overlays), maxOverlayCount)
-	case slices.Min(numbers) < 0 || !(s.Start.Spacing >= 0):
+	case slices.Min(numbers) < 0:
 		return errors.New("a size or a count is negative")
+	case !s.Start.Continuation.Key.IsValid() || !isValidSpacing(s.Start.Spacing):
+		return errors.New("the key or the spacing of its start is out of range")
 	}
 	return nil
 }

@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math"
 	"reflect"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -66,7 +68,7 @@ func TestVersionChangesWithTheLayout(t *testing.T) {
 		Frame   Frame
 	}]())
 	require.NoError(t, err)
-	require.Equal(t, "3 01b2803001b6f892", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
+	require.Equal(t, "3 f88617d2024e3183", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
 		"if a release has this version, raise it; then store the new hash")
 }
 
@@ -110,6 +112,14 @@ func TestReadFrameRejectsWhatTheMergeCannotUse(t *testing.T) {
 		"unknown reason":     func(frame *Frame) { frame.Batch.UnreadRows[0].Reason = 200 },
 		"text after fields":  func(frame *Frame) { frame.Batch.Matches[0].Fields = []byte(`{},"source":"other"`) },
 		"no fields":          func(frame *Frame) { frame.Batch.Matches[0].Fields = nil },
+		"keys out of order": func(frame *Frame) {
+			frame.Batch.Matches[0].Key, frame.Batch.LowerBound = iterator.NewKey(2), iterator.NewKey(2)
+		},
+		"bound before a key": func(frame *Frame) { frame.Batch.Matches[1].Key = iterator.NewKey(2) },
+		"key out of range":   func(frame *Frame) { frame.Checkpoints[0].Continuation.Key.Minor = 1000 },
+		"no spacing":         func(frame *Frame) { frame.Batch.Spacing = math.NaN() },
+		"negative count":     func(frame *Frame) { frame.HitCount = &api.HitCount{Count: -1} },
+		"too many rows":      func(frame *Frame) { frame.Batch.RowCount = math.MaxInt },
 		"unknown failure":    func(frame *Frame) { frame.End = &StreamEnd{Failure: &Failure{Code: "forbidden"}} },
 	} {
 		frame := newTestRequest().NewBatchFrame(0, newTestBatch(3, 9))
@@ -121,6 +131,34 @@ func TestReadFrameRejectsWhatTheMergeCannotUse(t *testing.T) {
 	for length := 1; length < len(encoded); length++ {
 		_, err := readTestFrame(encoded[:length])
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF, "a reply that is cut after %d bytes must not seem to end there", length)
+	}
+}
+
+func TestReadFrameRejectsAFrameThatContradictsAnEarlierOne(t *testing.T) {
+	for detail, editFirst := range map[string]func(*Frame){
+		"":                              func(*Frame) {},
+		"is out of order":               func(frame *Frame) { frame.Batch.LowerBound = iterator.NewKey(2) },
+		"follows the end":               func(frame *Frame) { frame.Batch.IsLast = true },
+		"follows the end of its stream": func(frame *Frame) { frame.End = &StreamEnd{} },
+	} {
+		var block BlockWriter
+		first := newTestRequest().NewBatchFrame(0, newTestBatch(3))
+		editFirst(first)
+		block.AddFrame(first)
+		block.AddFrame(newTestRequest().NewBatchFrame(0, newTestBatch(9)))
+		reader := &FrameReader{Request: newTestRequest(), Body: bytes.NewReader(block.TakeBlock(true))}
+		_, err := reader.ReadFrame()
+		require.NoError(t, err)
+		second, err := reader.ReadFrame()
+		if detail != "" {
+			require.ErrorIs(t, err, ErrMalformed)
+			require.ErrorContains(t, err, detail)
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, 9, second.Batch.Matches[0].Index)
+		_, err = reader.ReadFrame()
+		require.ErrorIs(t, err, io.EOF)
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
+// SharedLinger is the Options.Linger of counts and probes.
+const SharedLinger = 20 * time.Millisecond
+
 // Options configures a Dispatcher.
 type Options struct {
 	CallerID        string

@@ -13,12 +13,17 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // maxPageScanFactor times the limit of a page bounds the rows that the gateway scans for it.
 const maxPageScanFactor = 1000
+
+// probeDispatcher gathers the health probes of the process, which are due together. A request for each would open as many
+// connections as a site has sources.
+var probeDispatcher = NewDispatcher(context.Background(), Options{Linger: SharedLinger})
 
 // pageCursor is the cursor of FetchPage.
 type pageCursor struct {
@@ -30,7 +35,7 @@ func (c pageCursor) encode() []byte {
 	return base64.RawURLEncoding.AppendEncode(nil, structcodec.Append(nil, &c))
 }
 
-// FetchPage serves source.Connector.FetchPage by a request of its own, for probes and checks. It yields only the rows that
+// FetchPage serves source.Connector.FetchPage for probes and checks. It yields only the rows that
 // pass request.Filter, each with a cursor, whatever cursors the source has. It does not send the Overlay of connector.
 func FetchPage(
 	ctx context.Context, connector source.Connector, request source.PageRequest, yield func(*source.Row) error,
@@ -44,11 +49,14 @@ func FetchPage(
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reader := openPageReader(ctx, connector, &request, cursor)
+	dispatcher := NewDispatcher(ctx, Options{})
+	if request.IsProbe {
+		dispatcher = probeDispatcher
+	}
+	reader := dispatcher.newBareReader(connector, buildPageOptions(ctx, connector, &request, cursor))
 	limit := int64(max(request.Limit, len(request.Locators)))
 	demand := iterator.Demand{MinRowCount: limit, MinMatchCount: limit, MaxRowCount: maxPageScanFactor * limit}
-	reader.Prepare(demand, 0)
-	reader.dispatcher.Flush()
+	reader.sendDemand(demand)
 	defer source.GetMonitor(ctx).SuspendTimeout()() // The Client and the gateway apply the timeout.
 	var row source.Row
 	for rowCount := int64(0); ; {
@@ -89,7 +97,7 @@ func (c *pageCursor) advance(batch *iterator.Batch, rowCount int) {
 	}
 }
 
-func openPageReader(ctx context.Context, connector source.Connector, request *source.PageRequest, cursor pageCursor) *Reader {
+func buildPageOptions(ctx context.Context, connector source.Connector, request *source.PageRequest, cursor pageCursor) ReaderOptions {
 	definition := &stream.Definition{
 		Pushed: query.And(request.Filter, request.Residual), FormatPin: &stream.FormatPin{},
 		Rules: stream.Rules{
@@ -102,13 +110,25 @@ func openPageReader(ctx context.Context, connector source.Connector, request *so
 	definition.Method = methods[max(index, 0)]
 	definition.Capabilities.ReadsSequentially = request.ReadsSequentially
 	definition.FormatPin.Store(cmp.Or(cursor.StreamFormat, request.StreamFormat))
-	bare := new(*FindMember(connector))
-	bare.Overlay = nil
-	return NewDispatcher(ctx, Options{}).newMemberReader(bare, ReaderOptions{
+	return ReaderOptions{
 		Profile:    profile.FromContext(ctx),
 		Definition: definition, Start: iterator.Start{Continuation: cursor.Continuation}, Locators: request.Locators,
 		Account: pageAccount{request.Memory},
-	})
+	}
+}
+
+// newBareReader returns a reader for a method of connector, which the node's overlay has already wrapped.
+func (d *Dispatcher) newBareReader(connector source.Connector, options ReaderOptions) *Reader {
+	bare := new(*FindMember(connector))
+	bare.Overlay = nil
+	return d.newMemberReader(bare, options)
+}
+
+// sendDemand sends demand now, or after the Linger of the dispatcher.
+func (r *Reader) sendDemand(demand iterator.Demand) {
+	if r.Prepare(demand, scheduler.ClassPage); r.dispatcher.options.Linger == 0 {
+		r.dispatcher.Flush()
+	}
 }
 
 // AppendRow appends match as one JSON object, with its id.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -45,6 +46,8 @@ type ReaderOptions struct {
 	HasTimedOut bool
 	// Locators replaces Start and the demands. The stream has one batch.
 	Locators []string
+	// CountsRows is that of Stream.
+	CountsRows bool
 	// Overlays apply after that of the member.
 	Overlays []Overlay
 	// NeedsAcceptedFormats is that of Stream.
@@ -79,6 +82,7 @@ type Reader struct {
 	progress iterator.Progress
 	// acceptedFormats is that of the last frame that had any.
 	acceptedFormats []source.StreamFormat
+	hitCount        *api.HitCount
 }
 
 // FindMember returns the site of connector, or nil if it is read directly.
@@ -196,7 +200,7 @@ func (r *Reader) buildStream(filterIndex int) Stream {
 		SourceName: r.member.SourceName, FilterIndex: filterIndex, Overlays: r.options.Overlays,
 		Method: definition.Method, Window: definition.Window, Start: r.start, Demand: demand, Locators: r.options.Locators,
 		OmitsContent: definition.OmitsContent, ReadsSequentially: definition.Capabilities.ReadsSequentially,
-		Class: r.options.Class, HasTimedOut: r.options.HasTimedOut, Rules: definition.Rules,
+		CountsRows: r.options.CountsRows, Class: r.options.Class, HasTimedOut: r.options.HasTimedOut, Rules: definition.Rules,
 		NeedsAcceptedFormats: r.options.NeedsAcceptedFormats,
 		MaxRetainedBytes:     r.options.Account.LimitRetainedBytes(definition.GetMaxRetainedBytes()),
 		MaxContinuationBytes: definition.MaxContinuationBytes, GatewaySettings: definition.GatewaySettings,
@@ -240,7 +244,7 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 		r.start.Spacing = batch.Spacing
 	}
 	r.progress.AddBatch(batch)
-	r.batches = append(r.batches, batch)
+	r.batches, r.hitCount = append(r.batches, batch), frame.HitCount
 	if frame.End == nil { // Otherwise the reader wakes once it can also see the end.
 		r.signal()
 	}

@@ -51,8 +51,8 @@ func (c *streamChecker) checkFrame(f *Frame, asked *Stream) error {
 	if !hasValidIndexes(f.Batch, f.Checkpoints) {
 		return errors.New("the row indexes of a batch are out of order or out of range")
 	}
-	if !hasValidNumbers(f.Batch, f.Checkpoints) {
-		return errors.New("a key or an estimate of a batch is out of range")
+	if !hasValidNumbers(f.Batch, f.Checkpoints) || f.HitCount != nil && f.HitCount.Count < 0 {
+		return errors.New("a key, a count or an estimate of a batch is out of range")
 	}
 	c.hasLast = f.Batch.IsLast
 	return cmp.Or(c.checkKeyOrder(f.Batch, asked), validateMatches(f.Batch, f.Checkpoints, asked))
@@ -64,6 +64,9 @@ func (c *streamChecker) checkKeyOrder(batch *iterator.Batch, asked *Stream) erro
 		return nil
 	}
 	for index := range batch.Matches {
+		if batch.Matches[index].LacksKey { // Such a row may get iterator.LastKey wherever it stands.
+			continue
+		}
 		key := batch.Matches[index].Key
 		if key.Compare(c.lowerBound) < 0 {
 			return fmt.Errorf("the key of match %d of a batch is out of order", index+1)
@@ -88,10 +91,11 @@ func hasValidNumbers(batch *iterator.Batch, checkpoints iterator.Checkpoints) bo
 			return false
 		}
 	}
-	hasValidSpacing := batch.Spacing == 0 || batch.Spacing >= 1 && batch.Spacing <= math.MaxUint64
-	return hasValidSpacing && batch.LowerBound.IsValid() && batch.SearchRowCount >= 0 && batch.EarlierTieCount >= 0 &&
+	return isValidSpacing(batch.Spacing) && batch.LowerBound.IsValid() && batch.SearchRowCount >= 0 && batch.EarlierTieCount >= 0 &&
 		(batch.Reversed == nil || batch.Reversed.Key.IsValid())
 }
+
+func isValidSpacing(spacing float64) bool { return spacing >= 0 && spacing <= math.MaxUint64 }
 
 func hasValidIndexes(batch *iterator.Batch, checkpoints iterator.Checkpoints) bool {
 	rowCount := batch.RowCount

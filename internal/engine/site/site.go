@@ -103,6 +103,8 @@ type Stream struct {
 	Demand iterator.Demand
 	// Locators, if not empty, replaces Start and Demand, as in source.PageRequest.
 	Locators []string
+	// CountsRows asks for Frame.HitCount in place of rows. Only the name, the filter and the overlays then apply.
+	CountsRows bool
 	// OmitsContent is that of stream.Definition.
 	OmitsContent      bool
 	ReadsSequentially bool
@@ -142,6 +144,8 @@ type Frame struct {
 	Scopes       []string
 	// AcceptedFormats lists the values of Stream.StreamFormat with which the gateway would have sent Batch too.
 	AcceptedFormats []source.StreamFormat
+	// HitCount answers Stream.CountsRows, beside an empty last batch. It is nil if the source has no cheap way to count.
+	HitCount *api.HitCount
 	// End makes this the last frame of its stream. A reply that lacks it was cut off.
 	End *StreamEnd
 }

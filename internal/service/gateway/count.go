@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -11,29 +12,44 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+// maxReplyDuration bounds a count, unless source_timeout is longer.
+const maxReplyDuration = time.Minute
+
+// sendCount serves a stream with CountsRows.
+func (s *siteStream) sendCount(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(s.reply.relay.ShareCounts(ctx), s.reply.generation.getMaxReplyDuration())
+	defer cancel()
+	count, err := s.count(ctx)
+	if err != nil {
+		return err
+	}
+	return s.reply.frames.sendFrame(&site.Frame{StreamIndex: s.index, Batch: &iterator.Batch{IsLast: true}, HitCount: count})
+}
+
 // count returns the number of matches, or nil if there is no cheap way to know. Where the source counts only a
 // superset, the matches among its first rows give the number itself or their share.
-func (x *exchange) count(ctx context.Context) (*api.HitCount, error) {
-	connector := x.upstream.connector
-	filter, err := decodeFilter(x.request.Filter, x.upstream.capabilities.Schema)
+func (s *siteStream) count(ctx context.Context) (*api.HitCount, error) {
+	connector := s.upstream.connector
+	split, err := s.reply.filters.load(&s.reply.request.Filters[s.asked.FilterIndex], connector, false)
 	if err != nil {
 		return nil, err
 	}
-	definition := plan.DefineStream(connector, filter, plan.ListMethods(connector, source.OrderSource)[0])
+	definition := plan.DefineStream(connector, split.whole, plan.ListMethods(connector, source.OrderSource)[0])
 	definition.OmitsContent = true
 	switch {
 	case isEmpty(definition):
 		return &api.HitCount{Exact: true}, nil
 	case !definition.IsFiltered:
-		return x.countPushed(ctx, definition.Pushed)
+		return s.countPushed(ctx, definition.Pushed)
 	}
-	sample, err := x.readSample(ctx, definition)
+	sample, err := s.readSample(ctx, definition)
 	if err != nil || sample.HasEnded {
 		return &api.HitCount{Count: sample.MatchCount, Exact: true}, err
 	}
@@ -41,7 +57,7 @@ func (x *exchange) count(ctx context.Context) (*api.HitCount, error) {
 	if sample.MatchCount == 0 && !mayBeExact { // An estimate of zero would pass for a search without results.
 		return nil, nil
 	}
-	superset, err := x.countPushed(ctx, definition.Pushed)
+	superset, err := s.countPushed(ctx, definition.Pushed)
 	if superset != nil && superset.Exact && mayBeExact {
 		return superset, nil
 	}
@@ -53,10 +69,9 @@ func (x *exchange) count(ctx context.Context) (*api.HitCount, error) {
 }
 
 // readSample scans the first replies of definition.
-func (x *exchange) readSample(ctx context.Context, definition *stream.Definition) (sample iterator.Progress, err error) {
-	defer stream.RecoverPanic(&err)
-	x.call.Class = scheduler.ClassScan
-	reader, err := stream.NewReader(definition, &x.transport, iterator.Start{})
+func (s *siteStream) readSample(ctx context.Context, definition *stream.Definition) (sample iterator.Progress, err error) {
+	s.call.Class = scheduler.ClassScan
+	reader, err := stream.NewReader(definition, &s.transport, iterator.Start{})
 	if err != nil {
 		return sample, err
 	}
@@ -69,7 +84,7 @@ func (x *exchange) readSample(ctx context.Context, definition *stream.Definition
 				return sample, err
 			}
 			sample.AddBatch(batch)
-			x.Release(batch.ByteCount)
+			s.Release(batch.ByteCount)
 			if !batch.IsPipelined && !batch.IsLast && batch.RowCount == 0 {
 				break
 			}
@@ -81,13 +96,13 @@ func (x *exchange) readSample(ctx context.Context, definition *stream.Definition
 	return sample, nil
 }
 
-func (x *exchange) countPushed(ctx context.Context, pushed query.Filter) (*api.HitCount, error) {
-	counter, canCount := source.As[source.Counter](x.upstream.connector)
+func (s *siteStream) countPushed(ctx context.Context, pushed query.Filter) (*api.HitCount, error) {
+	counter, canCount := source.As[source.Counter](s.upstream.connector)
 	if !canCount {
 		return nil, nil
 	}
-	call := scheduler.Call{Caller: x.call.Caller, Class: scheduler.ClassBackground}
-	count, err := execute(ctx, &x.transport, call, func(ctx context.Context) (api.HitCount, error) {
+	call := scheduler.Call{Caller: s.call.Caller, Class: scheduler.ClassBackground}
+	count, err := execute(ctx, &s.transport, call, func(ctx context.Context) (api.HitCount, error) {
 		return counter.CountRows(ctx, pushed)
 	})
 	if errors.Is(err, errors.ErrUnsupported) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -42,13 +43,22 @@ func TestCountThatWaitsForTheLimitsHasAHeartbeat(t *testing.T) {
 			pageErr <- err
 		}()
 		<-slotTaken.Done()
-		monitor := signalingMonitor{Monitor: source.GetMonitor(t.Context()), signal: signalHeartbeat}
-		count, err := connector.(source.Counter).CountRows(source.WithMonitor(t.Context(), monitor), query.NewConstant(true))
+		body := encodeSiteRequest("mail", 1, func(request *site.Request) { request.Streams[0].CountsRows = true })
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, remote.url+"/_site", strings.NewReader(body))
+		require.NoError(t, err)
+		response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+		require.NoError(t, err)
+		signalHeartbeat()
+		frame := readFrames(t, body, response.Body)[0]
+		require.NoError(t, response.Body.Close())
+		count, err := connector.(source.Counter).CountRows(t.Context(), query.NewConstant(true))
 		if failsCount {
+			assert.Equal(t, api.SourceUnreachable, frame.End.Failure.Code)
 			assert.True(t, httpsource.HasCode(err, api.SourceUnreachable), "%v", err)
 		} else {
 			require.NoError(t, err)
 			assert.Equal(t, api.HitCount{Count: 3, Exact: true}, count)
+			assert.Equal(t, &count, frame.HitCount)
 		}
 		require.ErrorIs(t, heartbeat.Err(), context.Canceled, "a byte arrives while the page holds the only slot")
 		require.NoError(t, <-pageErr)

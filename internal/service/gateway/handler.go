@@ -43,7 +43,7 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 	for endpoint, handler := range map[string]http.Handler{
 		"search":    g.requireAccess(refuseEarlierProtocol),
 		"search/v2": g.requireAccess(refuseEarlierProtocol),
-		"count":     g.buildHandler(countMatches),
+		"count":     g.requireAccess(refuseEarlierProtocol),
 		"record":    gzhttp.GzipHandler(g.buildHandler(fetchRecord)),
 		"content":   g.buildHandler(openContent),
 		"describe":  g.buildHandler(describeSource),
@@ -113,7 +113,6 @@ func (g *Gateway) buildHandler(operate operation) http.Handler {
 		start, code := time.Now(), "ok"
 		x := &exchange{
 			generation: current, upstream: target, writer: writer, isHTTP10: !request.ProtoAtLeast(1, 1),
-			acceptsHeartbeat: request.Header.Get(native.GatewayHeartbeatHeader) != "",
 		}
 		err := g.serveSource(x, request, operate)
 		switch {
@@ -177,17 +176,4 @@ func (g *Gateway) writeFailure(x *exchange, err error) (code string) {
 		writeGatewayProblem(x.writer, problem)
 	}
 	return code
-}
-
-// countMatches sends a heartbeat only to a client that can read a late problem.
-func countMatches(ctx context.Context, x *exchange) (func(http.ResponseWriter) error, error) {
-	timeout := x.generation.settings.SourceTimeout
-	if x.acceptsHeartbeat {
-		x.heartbeat.start(x.writer)
-		timeout = x.generation.getMaxReplyDuration()
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	count, err := x.count(ctx)
-	return func(writer http.ResponseWriter) error { return json.NewEncoder(writer).Encode(count) }, err
 }

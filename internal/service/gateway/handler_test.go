@@ -81,9 +81,8 @@ func TestBearerTokens(t *testing.T) {
 		"Bearer " + testToken[1:]: http.StatusUnauthorized, "Bearer # rotated yearly": http.StatusUnauthorized,
 	} {
 		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/_site", encodeSiteRequest("mail", 1, nil), authorization).Code, authorization)
-		assert.Equal(t, expected, sendRequest(opened, http.MethodPost, "/mail/count", `{}`, authorization).Code, authorization)
 		for _, endpoint := range []string{
-			"/mail/search", "/mail/search/v2", "/mail/record", "/mail/content", "/mail/describe", "/_values", "/_scopes",
+			"/mail/search", "/mail/search/v2", "/mail/count", "/mail/record", "/mail/content", "/mail/describe", "/_values", "/_scopes",
 		} {
 			status := sendRequest(opened, http.MethodPost, endpoint, `{"limit":1}`, authorization).Code
 			assert.Equal(t, expected == http.StatusUnauthorized, status == http.StatusUnauthorized, "%s, %s", endpoint, authorization)
@@ -136,9 +135,10 @@ func TestBadRequestsAreNamedWithoutTheirContent(t *testing.T) {
 		{"localhost/_site", strings.Repeat(" ", 8<<20+1), http.StatusRequestEntityTooLarge, "exceeds"},
 		{"localhost/_site", encodeSiteRequest("tickets", 1, nil), http.StatusOK, "no source is named"},
 		{"site.example/_site", valid, http.StatusForbidden, "Host header"},
-		{"localhost/mail/count", "secret", http.StatusBadRequest, "not a JSON object"},
-		{"localhost/tickets/count", "{}", http.StatusNotFound, "no source is named"},
+		{"localhost/mail/record", "secret", http.StatusBadRequest, "not a JSON object"},
+		{"localhost/tickets/record", "{}", http.StatusNotFound, "no source is named"},
 		{"localhost/mail/search", `{"limit":1,"cursor":"secret"}`, http.StatusBadRequest, "protocol version before 3"},
+		{"localhost/mail/count", `{"filter":null}`, http.StatusBadRequest, "protocol version before 3"},
 		{"localhost/mail/search/v2", `{"limit":1}`, http.StatusBadRequest, "protocol version before 3"},
 	} {
 		response := sendRequest(opened, http.MethodPost, "http://"+test.target, test.body, "")

@@ -13,11 +13,9 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// heartbeatBytes for each interval is twice the rate below which an engine takes a reply for silence.
 	heartbeatBytes = 1 << 10
-	// maxReplyDuration bounds a count that has a heartbeat, unless source_timeout is longer.
-	maxReplyDuration = time.Minute
 )
 
-// heartbeat sends whitespace ahead of a slow count or record for as long as the source keeps delivering, or the request waits
+// heartbeat sends whitespace ahead of a slow record for as long as the source keeps delivering, or the request waits
 // for the source's limits. The client's timeout then measures the silence of the source, as it does without a gateway,
 // and not the duration of a scan.
 type heartbeat struct {

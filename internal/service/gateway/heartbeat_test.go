@@ -85,14 +85,6 @@ func TestFailureAfterAHeartbeatKeepsItsCode(t *testing.T) {
 	assert.Greater(t, failure.RetryAfter, time.Second)
 }
 
-// signalingMonitor calls signal when a byte of the reply arrives.
-type signalingMonitor struct {
-	source.Monitor
-	signal func()
-}
-
-func (m signalingMonitor) RecordBytes(int) { m.signal() }
-
 func TestRequestThatWaitsForTheLimitsHasAHeartbeat(t *testing.T) {
 	t.Parallel()
 	simulator := newSimulator(t, federation.Settings{"row_count": 3})

@@ -131,7 +131,7 @@ func TestOlderGatewayRefusesWhatItCannotServe(t *testing.T) {
 	conformance.RequireFailure(t, openConnector(t, entry), source.PageRequest{}, api.SourceInvalidResponse, "the same release")
 	node := newEngine(t, removeDescription(entry))
 	_, _, err := downloadOriginal(t, node, "b.txt")
-	require.ErrorContains(t, err, "upgrade the gateway")
+	require.ErrorContains(t, err, "the same release")
 	err = node.FetchRecord(t.Context(), engine.Caller{}, api.RecordReference{Source: "a", ID: "b.txt"}, func(*api.Row) error { return nil })
 	require.ErrorContains(t, err, "the same release")
 }

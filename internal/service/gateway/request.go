@@ -23,10 +23,9 @@ var getRequestDecoder = sync.OnceValue(func() *zstd.Decoder {
 
 // request is the body of a request other than a site request. Each endpoint reads one member.
 type request struct {
-	// Filter belongs to /count, ID to /record and /content, and Field to /_values.
-	Filter json.RawMessage `json:"filter"`
-	ID     string          `json:"id"`
-	Field  string          `json:"field"`
+	// ID belongs to /record and /content, and Field to /_values.
+	ID    string `json:"id"`
+	Field string `json:"field"`
 }
 
 // readBody returns the decompressed body. Its *api.Problem quotes nothing of the body, since that holds search terms.
@@ -51,7 +50,7 @@ func decodeRequest(writer http.ResponseWriter, httpRequest *http.Request) (*requ
 	}
 	decoded := &request{}
 	if json.Unmarshal(bytes.TrimPrefix(body, []byte(byteOrderMark)), decoded) != nil {
-		return nil, api.NewProblem(api.CodeInvalidRequest, "the body is not a JSON object with the member filter, id or field")
+		return nil, api.NewProblem(api.CodeInvalidRequest, "the body is not a JSON object with the member id or field")
 	}
 	return decoded, nil
 }

@@ -177,7 +177,7 @@ func (r *siteReply) failSilentStreams(interval time.Duration) {
 	}
 }
 
-// refuseEarlierProtocol answers the search requests of earlier releases.
+// refuseEarlierProtocol answers the searches and counts of earlier releases.
 func refuseEarlierProtocol(writer http.ResponseWriter, _ *http.Request, _ *generation) {
 	writeProblem(writer, api.NewProblem(api.CodeInvalidRequest,
 		"the request has a protocol version before %d: %v; upgrade the node", site.Version, site.ErrVersion))

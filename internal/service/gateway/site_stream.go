@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -100,6 +101,9 @@ func (s *siteStream) sendBatches(ctx context.Context) (err error) {
 	if s.upstream == nil {
 		return source.Errorf(api.SourceReconfigured, "no source is named %.64q; check the path of url", s.asked.SourceName)
 	}
+	if s.asked.CountsRows {
+		return s.sendCount(ctx)
+	}
 	request := s.reply.request
 	if err := s.define(ctx, &request.Filters[s.asked.FilterIndex], &s.reply.filters); err != nil {
 		return err
@@ -156,7 +160,7 @@ func (s *siteStream) serveDemand(ctx context.Context) error {
 		if err := s.checkStreamFormat(batch.RowCount > 0); err != nil {
 			return err
 		}
-		if s.asked.HasOrderedKeys() && len(batch.Matches) > 0 && batch.Matches[0].Key.Compare(s.sent.LowerBound) < 0 {
+		if s.asked.HasOrderedKeys() && slices.ContainsFunc(batch.Matches, s.precedesSentRows) {
 			// A gateway behind this one has resumed, and found a row that has arrived since. It must start the node's next request.
 			s.Release(batch.ByteCount)
 			s.maxReplyCount, s.lacksHint = 0, false
@@ -167,6 +171,10 @@ func (s *siteStream) serveDemand(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *siteStream) precedesSentRows(match iterator.Match) bool {
+	return !match.LacksKey && match.Key.Compare(s.sent.LowerBound) < 0
 }
 
 func (s *siteStream) hasReachedLimit() bool {

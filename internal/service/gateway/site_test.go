@@ -27,6 +27,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 )
 
 // testSite is a gateway in front of several sources, with one or more replicas.
@@ -159,6 +161,48 @@ func TestSourcesOfASiteShareTheRequestsOfExportsAndCounts(t *testing.T) {
 		return nil
 	}))
 	assert.LessOrEqual(t, remote.requestCount.Load(), int64(4), "count")
+}
+
+func TestSourcesOfASiteShareTheRequestsForTheirOwnCountsAndProbes(t *testing.T) {
+	const sourceCount = 32
+	simulator, entry := serveSimulator(t, federation.Settings{"row_count": 2000, "max_page_size": 20, "day_count": 40})
+	remote := startSite(t, 1, slices.Repeat([]string{entry + "count: true\n"}, sourceCount)...)
+	node := newEngine(t, remote.entries...)
+	// These flush after a short delay, which a busy machine can exceed between two sources.
+	requireSharedRequests := func(name string, roundCount int64) {
+		assert.LessOrEqual(t, remote.requestCount.Swap(0), roundCount*sourceCount/4, name)
+		assert.Zero(t, remote.summaryCount.Load(), name)
+	}
+	explained, err := node.Explain(t.Context(), engine.Caller{}, &api.ExplainRequest{SearchRequest: api.SearchRequest{Query: "*"}, Count: true})
+	require.NoError(t, err)
+	explained.Release()
+	for _, described := range explained.Sources {
+		assert.Equal(t, &api.HitCount{Count: 2000, Exact: true}, described.Hits, described.Source)
+	}
+	requireSharedRequests("explanation", 1)
+
+	var last *engine.CountReport
+	require.NoError(t, node.Count(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "*"}, func(report *engine.CountReport) error {
+		last = report
+		return nil
+	}))
+	assert.EqualValues(t, sourceCount*2000, last.Count)
+	assert.Less(t, simulator.GetCounters().Rows, int64(sourceCount*100), "the sources count their months")
+	requireSharedRequests("count", 6) // The first rows, the total, decades, years, months and the rows without a time.
+
+	var probes sync.WaitGroup
+	var connectors []source.Connector
+	for _, printed := range remote.entries {
+		connectors = append(connectors, openConnector(t, printed))
+	}
+	for _, connector := range connectors {
+		probes.Go(func() {
+			rows, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Limit: 1, IsProbe: true})
+			assert.Len(t, rows, 1, "%v", err)
+		})
+	}
+	probes.Wait()
+	requireSharedRequests("probes", 1)
 }
 
 func TestSourcesOfASiteShareTheRequestsForValuesAndScopes(t *testing.T) {

@@ -50,8 +50,7 @@ type exchange struct {
 	request    *request
 	writer     http.ResponseWriter
 	// isHTTP10 means that the response has no chunks, so that a cut looks like its end.
-	isHTTP10         bool
-	acceptsHeartbeat bool
+	isHTTP10 bool
 	// cancel ends the context of the request.
 	cancel    context.CancelFunc
 	heartbeat heartbeat

@@ -37,7 +37,7 @@ func fetchFirstRow(ctx context.Context, connector source.Connector) (err error) 
 			err = errConnectorPanic
 		}
 	}()
-	request := source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true}
+	request := source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true, IsProbe: true}
 	if capabilities := connector.Capabilities(); capabilities.FixedPageSize {
 		request.Limit = capabilities.MaxPageSize
 	}

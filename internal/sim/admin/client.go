@@ -1,4 +1,4 @@
-// Package admin defines the admin endpoint of a simulated source, which bypasses its link, and a client for it.
+// Package admin defines the admin endpoint of a simulated source or a proxy, which bypasses its link, and a client for it.
 package admin
 
 import (

@@ -92,9 +92,6 @@ func (c *Cluster) Close() (err error) {
 		for _, process := range c.processes {
 			err = errors.Join(err, process.Kill())
 		}
-		for _, gateway := range c.Gateways {
-			err = errors.Join(err, gateway.Link.Close())
-		}
 		c.ports.ReleaseAll()
 		if c.options.Directory == "" {
 			err = errors.Join(err, os.RemoveAll(c.Directory))

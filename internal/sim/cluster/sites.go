@@ -1,16 +1,18 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/sim/ports"
 )
@@ -18,8 +20,9 @@ import (
 // Gateway is one replica of a site.
 type Gateway struct {
 	*Process
-	// Link is the emulated WAN in front of it, which runs in this process.
-	Link *link.Listener
+	// Proxy is the emulated WAN in front of it. One process lacks the file descriptors for the links of a large fleet.
+	Proxy     *Process
+	LinkAdmin *admin.Client
 }
 
 // addSites adds the gateways, and returns the entries that they print for the nodes.
@@ -60,7 +63,7 @@ func (c *Cluster) addSite(ctx context.Context, number int) ([]map[string]any, er
 		if err != nil {
 			return nil, err
 		}
-		arguments = append(arguments, "--print-sources", "http://"+added.Link.Addr().String())
+		arguments = append(arguments, "--print-sources", added.Proxy.GetURL())
 	}
 	output, err := exec.CommandContext(ctx, c.options.EngineBinary, arguments...).CombinedOutput()
 	if err != nil {
@@ -72,30 +75,30 @@ func (c *Cluster) addSite(ctx context.Context, number int) ([]map[string]any, er
 }
 
 func (c *Cluster) addGateway(ctx context.Context, name, configPath string, siteLink link.Settings) (*Gateway, error) {
-	address := c.ports.ReserveAddress(ctx, ports.AnyLoopbackAddress)
-	if c.ports.Err != nil {
-		return nil, c.ports.Err
-	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", ports.AnyLoopbackAddress)
-	if err != nil {
+	reserveAddress := func() string { return c.ports.ReserveAddress(ctx, ports.AnyLoopbackAddress) }
+	address, proxyAddress, adminAddress := reserveAddress(), reserveAddress(), reserveAddress()
+	linkText, err := yaml.Marshal(siteLink)
+	if err := cmp.Or(err, c.ports.Err); err != nil {
 		return nil, err
 	}
-	added := &Gateway{Link: link.NewListener(listener, siteLink)}
+	added := &Gateway{LinkAdmin: admin.NewClient(adminAddress)}
 	added.Process = c.addProcess(name, address, c.options.EngineBinary, "gateway", "--config", configPath)
 	added.environment = append(added.environment, c.options.EngineEnvironment...)
 	if c.options.EngineMaxProcs > 0 {
 		added.environment = append(added.environment, formatMaxProcs(c.options.EngineMaxProcs))
 	}
+	added.Proxy = c.addProcess(name+"-proxy", proxyAddress,
+		c.options.Binary, "sim", "proxy", address, "--link", string(linkText), "--admin-listen", adminAddress)
+	added.Proxy.environment = []string{formatMaxProcs(max(runtime.GOMAXPROCS(0)/c.options.Federation.Sites.Count, 1))}
+	added.Proxy.readinessURL = "http://" + adminAddress + admin.CountersPath
 	c.Gateways = append(c.Gateways, added)
-	go added.Link.Forward(context.WithoutCancel(ctx), address) // Its connections end with the gateway.
 	return added, nil
 }
 
-// SetSiteLinksEnabled switches the links in front of the gateways on or off.
-func (c *Cluster) SetSiteLinksEnabled(isEnabled bool) {
+// ListSiteLinkClients returns the admin client of the link in front of each gateway.
+func (c *Cluster) ListSiteLinkClients() (clients admin.Clients) {
 	for _, gateway := range c.Gateways {
-		settings := gateway.Link.GetSettings()
-		settings.Off = !isEnabled
-		gateway.Link.SetSettings(settings)
+		clients = append(clients, gateway.LinkAdmin)
 	}
+	return clients
 }

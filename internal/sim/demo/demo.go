@@ -86,6 +86,7 @@ func writeProcessTable(running *cluster.Cluster) error {
 	}
 	for _, gateway := range running.Gateways {
 		appendLine(gateway.Process, "")
+		appendLine(gateway.Proxy, gateway.LinkAdmin.Address)
 	}
 	for _, source := range running.Sources {
 		appendLine(source.Process, source.Admin.Address)

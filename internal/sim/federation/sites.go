@@ -52,3 +52,11 @@ func (s *Source) SplitLink() (sourceLink, siteLink link.Settings) {
 	siteLink.MegabitsPerSecond = 0
 	return link.Settings{Off: s.Link.Off, MegabitsPerSecond: s.Link.MegabitsPerSecond}, siteLink
 }
+
+// ParseLink returns the settings in text, which is YAML as under the key link of a source.
+func ParseLink(text string) (settings link.Settings, _ error) {
+	if err := decodeStrictly([]byte(text), &settings); err != nil {
+		return settings, err
+	}
+	return settings, settings.Validate()
+}

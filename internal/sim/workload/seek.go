@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,9 +54,6 @@ func (d *driver) seekStarts(ctx context.Context, walks []*walk) error {
 	if err != nil {
 		return err
 	}
-	if d.target.Cluster != nil {
-		d.target.Cluster.SetSiteLinksEnabled(false)
-	}
 	seeks, seekContext := errgroup.WithContext(ctx)
 	seeks.SetLimit(seekConcurrency)
 	for search, sharingWalks := range walksBySearch {
@@ -69,7 +67,6 @@ func (d *driver) seekStarts(ctx context.Context, walks []*walk) error {
 	if err := errors.Join(seeks.Wait(), restoreLinks()); err != nil || d.target.Cluster == nil {
 		return err
 	}
-	d.target.Cluster.SetSiteLinksEnabled(true)
 	// Fresh nodes have seen no token, and keep neither the peak memory of the seek nor its latency estimates.
 	var restarts errgroup.Group
 	for _, engine := range d.target.Cluster.Engines {
@@ -152,7 +149,7 @@ func (d *driver) disableLinks(ctx context.Context) (restore func() error, err er
 		mutex   sync.Mutex
 		enabled admin.Clients
 	)
-	err = d.target.SourceAdmins.CallEach(func(client *admin.Client) error {
+	err = slices.Concat(d.target.SourceAdmins, d.target.SiteLinkAdmins).CallEach(func(client *admin.Client) error {
 		settings, err := client.GetLink(ctx)
 		mutex.Lock()
 		defer mutex.Unlock()

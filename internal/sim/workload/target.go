@@ -19,6 +19,8 @@ type Target struct {
 	// the admin clients there are no source counters and no source faults.
 	SourceAddresses []string
 	SourceAdmins    admin.Clients
+	// SiteLinkAdmins control the emulated links in front of the gateways of Cluster.
+	SiteLinkAdmins admin.Clients
 	// Cluster is nil unless StartTarget started the processes. Engine faults need it.
 	Cluster *cluster.Cluster
 }
@@ -35,7 +37,7 @@ func StartTarget(ctx context.Context, options cluster.Options, engines EngineSpe
 	}
 	target := &Target{
 		Federation: options.Federation, Cluster: started,
-		EngineURLs: started.ListEngineURLs(), SourceAdmins: started.ListAdminClients(),
+		EngineURLs: started.ListEngineURLs(), SourceAdmins: started.ListAdminClients(), SiteLinkAdmins: started.ListSiteLinkClients(),
 	}
 	if engines.Balancer {
 		target.BalancerURLs = []string{started.Balancer.GetURL()}

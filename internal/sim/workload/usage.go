@@ -30,15 +30,16 @@ const (
 
 // processUsage is one reading of a process.
 type processUsage struct {
-	cpuSeconds    float64
-	residentBytes int64
+	cpuSeconds      float64
+	residentBytes   int64
+	descriptorCount int
 }
 
 // processMeter accumulates the readings of a process that may be killed and restarted.
 type processMeter struct {
 	read     func(context.Context) (processUsage, error)
 	interval time.Duration
-	// total holds the CPU time since the first reading, and the highest resident size.
+	// total holds the CPU time since the first reading, and the highest of the other values.
 	total        processUsage
 	readingCount int
 }
@@ -58,14 +59,17 @@ func measureUsage(ctx context.Context, target *Target, w window, result *report.
 	for _, meter := range append(slices.Concat(engineMeters, gatewayMeters), driverMeter) {
 		tasks.Go(func() { meter.run(ctx, w.end) })
 	}
-	var err error
+	var err, linkErr error
+	if isFirstShard && len(target.SiteLinkAdmins) > 0 {
+		tasks.Go(func() { result.SiteLinks, linkErr = measureSources(ctx, target.SiteLinkAdmins, w.end) })
+	}
 	if isFirstShard && len(target.SourceAdmins) > 0 {
 		result.Sources, err = measureSources(ctx, target.SourceAdmins, w.end)
 	}
 	tasks.Wait()
 	result.DriverCPUSeconds, result.Engines = driverMeter.total.cpuSeconds, sumEngineUsage(engineMeters)
 	result.Gateways = sumEngineUsage(gatewayMeters)
-	return err
+	return cmp.Or(err, linkErr)
 }
 
 func newEngineMeters(target *Target) (meters []*processMeter) {
@@ -99,6 +103,7 @@ func sumEngineUsage(meters []*processMeter) *report.EngineUsage {
 	for _, meter := range meters {
 		usage.CPUSeconds += meter.total.cpuSeconds
 		usage.PeakResidentBytes = max(usage.PeakResidentBytes, meter.total.residentBytes)
+		usage.PeakDescriptorCount = max(usage.PeakDescriptorCount, meter.total.descriptorCount)
 	}
 	return usage
 }
@@ -115,6 +120,7 @@ func (m *processMeter) run(ctx context.Context, end time.Time) {
 			if m.readingCount++; m.readingCount > 1 {
 				m.total.cpuSeconds += reading.cpuSeconds - previous.cpuSeconds
 			}
+			m.total.descriptorCount = max(m.total.descriptorCount, reading.descriptorCount)
 			m.total.residentBytes, previous = max(m.total.residentBytes, reading.residentBytes), reading
 		}
 		_ = sleep.For(ctx, min(m.interval, time.Until(end)))
@@ -130,7 +136,9 @@ func newProcMeter(getPID func() int) *processMeter {
 		}
 		stat, statErr := process.Stat()
 		status, statusErr := process.NewStatus()
-		return processUsage{cpuSeconds: stat.CPUTime(), residentBytes: int64(max(status.VmHWM, status.VmRSS))}, cmp.Or(statErr, statusErr)
+		descriptorCount, descriptorErr := process.FileDescriptorsLen()
+		usage := processUsage{cpuSeconds: stat.CPUTime(), residentBytes: int64(max(status.VmHWM, status.VmRSS)), descriptorCount: descriptorCount}
+		return usage, cmp.Or(statErr, statusErr, descriptorErr)
 	}
 	return &processMeter{read: read, interval: procInterval}
 }

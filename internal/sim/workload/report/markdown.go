@@ -151,14 +151,24 @@ func (r *Result) listCostRows(cost Cost) [][]string {
 		addRow("most open connections at one source", "%.0f", new(float64(usage.MaxOpenConnectionCount)))
 		addRow("new connections at all sources", "%.0f", new(float64(usage.NewConnectionCount)))
 	}
+	addRow("bytes from the gateways a page", "%.0f", cost.SiteBytesPerPage)
+	if usage := r.SiteLinks; usage != nil {
+		addRow("most open connections at one gateway", "%.0f", new(float64(usage.MaxOpenConnectionCount)))
+		addRow("new connections at all gateways", "%.0f", new(float64(usage.NewConnectionCount)))
+	}
 	addRow("engine CPU a page", "%.0f µs", cost.EngineCPUMicroseconds)
-	if usage := r.Engines; usage != nil {
-		addRow(fmt.Sprintf("engine cores in use (%d nodes)", usage.NodeCount), "%.1f", new(usage.CPUSeconds/r.DurationSeconds))
-		rows = append(rows, []string{"peak resident memory of one engine", humanize.IBytes(uint64(max(usage.PeakResidentBytes, 0)))})
+	addProcessRows := func(kind, plural string, usage *EngineUsage) {
+		if usage == nil {
+			return
+		}
+		addRow(fmt.Sprintf("%s cores in use (%d %s)", kind, usage.NodeCount, plural), "%.1f", new(usage.CPUSeconds/r.DurationSeconds))
+		rows = append(rows, []string{"peak resident memory of one " + kind, humanize.IBytes(uint64(max(usage.PeakResidentBytes, 0)))})
+		if usage.PeakDescriptorCount > 0 {
+			addRow("most file descriptors of one "+kind, "%.0f", new(float64(usage.PeakDescriptorCount)))
+		}
 	}
-	if usage := r.Gateways; usage != nil {
-		addRow(fmt.Sprintf("gateway cores in use (%d gateways)", usage.NodeCount), "%.1f", new(usage.CPUSeconds/r.DurationSeconds))
-	}
+	addProcessRows("engine", "nodes", r.Engines)
+	addProcessRows("gateway", "gateways", r.Gateways)
 	addRow("load generator CPU a page", "%.0f µs", cost.DriverCPUMicroseconds)
 	return rows
 }

@@ -27,6 +27,8 @@ type Result struct {
 	Engines *EngineUsage `json:"engines,omitempty"`
 	// Gateways is nil unless the workload has started some.
 	Gateways *EngineUsage `json:"gateways,omitempty"`
+	// SiteLinks holds the bytes and the connections of the links in front of those gateways.
+	SiteLinks *SourceUsage `json:"site_links,omitempty"`
 	// DriverCPUSeconds is the CPU time of the load generators.
 	DriverCPUSeconds float64 `json:"driver_cpu_seconds"`
 	Events           []Event `json:"events,omitempty"`
@@ -53,6 +55,8 @@ type EngineUsage struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// PeakResidentBytes is the highest value of any one node.
 	PeakResidentBytes int64 `json:"peak_resident_bytes"`
+	// PeakDescriptorCount is the most open file descriptors of any one node, or zero if they were not counted.
+	PeakDescriptorCount int `json:"peak_descriptor_count,omitempty"`
 }
 
 // Event is a fault that the workload injected or ended.
@@ -98,7 +102,7 @@ func (r *Result) merge(other *Result) error {
 		}
 		r.Groups[index].merge(group)
 	}
-	r.Sources = cmp.Or(r.Sources, other.Sources)
+	r.Sources, r.SiteLinks = cmp.Or(r.Sources, other.Sources), cmp.Or(r.SiteLinks, other.SiteLinks)
 	r.Engines, r.Gateways = cmp.Or(r.Engines, other.Engines), cmp.Or(r.Gateways, other.Gateways)
 	r.DriverCPUSeconds += other.DriverCPUSeconds
 	r.Events = append(r.Events, other.Events...)

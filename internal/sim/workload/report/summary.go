@@ -42,6 +42,7 @@ type Cost struct {
 	SourceRowsPerPage       *float64 `json:"source_rows_per_page"`
 	SourceBytesPerPage      *float64 `json:"source_bytes_per_page"`
 	RowsFetchedPerRowNeeded *float64 `json:"rows_fetched_per_row_needed"`
+	SiteBytesPerPage        *float64 `json:"site_bytes_per_page,omitempty"`
 	EngineCPUMicroseconds   *float64 `json:"engine_cpu_microseconds_per_page"`
 	DriverCPUMicroseconds   *float64 `json:"driver_cpu_microseconds_per_page"`
 }
@@ -64,6 +65,9 @@ func (r *Result) Summarize() Summary {
 		summary.Cost.SourceRowsPerPage = divide(float64(usage.RowCount), pageCount)
 		summary.Cost.SourceBytesPerPage = divide(float64(usage.ByteCount), pageCount)
 		summary.Cost.RowsFetchedPerRowNeeded = divide(float64(usage.RowCount), neededRowCount)
+	}
+	if r.SiteLinks != nil {
+		summary.Cost.SiteBytesPerPage = divide(float64(r.SiteLinks.ByteCount), pageCount)
 	}
 	if r.Engines != nil {
 		cpuSeconds := r.Engines.CPUSeconds + cmp.Or(r.Gateways, &EngineUsage{}).CPUSeconds

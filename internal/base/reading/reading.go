@@ -120,21 +120,24 @@ func IsInsideWord(value string, offset int) bool {
 
 // Align returns the alternatives that turn value into other, another decoding of the same bytes. Each replaces one word if the
 // two have equally many, or else one line, or else the whole value.
-func Align(value, other string) []Alternative {
-	return appendAligned(nil, value, other, 0, "\n ")
+func Align(value, other string, budget *Budget) []Alternative {
+	return appendAligned(nil, value, other, 0, "\n ", budget)
 }
 
-func appendAligned(alternatives []Alternative, value, other string, offset int, separators string) []Alternative {
+func appendAligned(alternatives []Alternative, value, other string, offset int, separators string, budget *Budget) []Alternative {
 	switch {
 	case value == other:
 		return alternatives
 	case separators == "" || strings.Count(value, separators[:1]) != strings.Count(other, separators[:1]):
+		if !budget.Hold(AlternativeBytes) {
+			return alternatives
+		}
 		return append(alternatives, Alternative{offset, offset + len(value), other})
 	}
 	for part := range strings.SplitSeq(value, separators[:1]) {
 		var otherPart string
 		otherPart, other, _ = strings.Cut(other, separators[:1])
-		alternatives = appendAligned(alternatives, part, otherPart, offset, separators[1:])
+		alternatives = appendAligned(alternatives, part, otherPart, offset, separators[1:], budget)
 		offset += len(part) + 1
 	}
 	return alternatives

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// maxHeaderBytes holds about 30,000 recipients.
-	maxHeaderBytes = 1 << 20
+	maxHeaderBytes = email.MaxHeaderBytes
 
 	// The keys of fetchedItems.sections.
 	headerSection      = "HEADER.FIELDS"

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
@@ -187,6 +188,9 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	if o.readsAttachments {
 		readFile, parsed.root.ReadsImages = o.readFile, o.recognizer != nil
 	}
+	account := extract.BufferAccount{Memory: o.memory}
+	defer account.Release()
+	parsed.root.Account = reading.Account{Context: o.ctx, Reserve: account.Reserve}
 	content, err := parsed.root.Extract(readFile)
 	if err != nil {
 		return row, err

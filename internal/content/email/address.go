@@ -31,7 +31,7 @@ var (
 // field, which net/mail and the ENVELOPE of a server reduce to nothing or to its first address.
 func (p *People) addField(value string) {
 	var mailbox []string
-	tokens := splitAddressTokens(value)
+	tokens, rest := splitAddressTokens(value)
 	endMailbox := func(isGroupName bool) {
 		addressCount, nameCount := len(p.Addresses), len(p.Names)
 		p.addMailbox(mailbox)
@@ -53,6 +53,10 @@ func (p *People) addField(value string) {
 		}
 	}
 	endMailbox(false)
+	if rest != "" {
+		// Its words stay searchable, and every address is a possible match.
+		p.Names, p.LacksAddress = append(p.Names, DecodeWords(rest)), true
+	}
 }
 
 // joinSpacedAddress returns the address in the tokens of one mailbox if it contains comments or spaces, without those. Otherwise it returns "".
@@ -64,7 +68,7 @@ func joinSpacedAddress(tokens []string) string {
 	if !strings.ContainsAny(text, " \t(") {
 		return ""
 	}
-	text = unquoteReplacer.Replace(commentPattern.ReplaceAllString(text, " "))
+	text = unquoteReplacer.Replace(replaceComments(text))
 	if words := strings.Fields(text); len(words) > 1 && spacedAddressPattern.MatchString(text) {
 		return strings.Join(words, "")
 	}
@@ -116,8 +120,8 @@ func (p *People) addMailbox(tokens []string) {
 			endWord()
 			address := parseAngleAddress(token)
 			addAddress(address)
-			for _, comment := range commentPattern.FindAllString(address, -1) {
-				name.WriteString(" " + strings.Trim(comment, "()"))
+			for start, end := range iterateComments(address) {
+				name.WriteString(" " + strings.Trim(address[start:end], "()"))
 			}
 		case len(token) > 1 && token[0] == '"':
 			word.WriteString(quotedPairReplacer.Replace(token[1 : len(token)-1]))

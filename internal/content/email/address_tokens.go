@@ -2,20 +2,29 @@ package email
 
 import "strings"
 
-const addressSpaces = " \t\n\f\r"
+const (
+	whiteSpace = " \t\n\f\r"
+	// maxAddressTokenCount bounds the memory of a field. 30,000 recipients with names have fewer tokens.
+	maxAddressTokenCount = 300_000
+	// maxIrregularBytes bounds what addressTokenPattern reads of a field in search of a closing delimiter that is missing.
+	maxIrregularBytes = 2 << 20
+)
 
-// splitAddressTokens returns the matches of addressTokenPattern. It reads the usual tokens itself, ten times as fast.
-func splitAddressTokens(value string) []string {
+// splitAddressTokens returns the matches of addressTokenPattern. It reads the usual tokens itself, ten times as fast. rest is the part of
+// value that exceeds a limit.
+func splitAddressTokens(value string) (tokens []string, rest string) {
 	const usualTokenCount = 8
-	tokens := make([]string, 0, usualTokenCount)
-	for value != "" {
+	tokens = make([]string, 0, usualTokenCount)
+	for irregularBytes := 0; value != "" && len(tokens) < maxAddressTokenCount && irregularBytes < maxIrregularBytes; {
 		length := measureUsualToken(value)
 		if length == 0 {
-			length = len(addressTokenPattern.FindString(value))
+			if length = len(addressTokenPattern.FindString(value)); length == 1 {
+				irregularBytes += len(value)
+			}
 		}
 		tokens, value = append(tokens, value[:length]), value[length:]
 	}
-	return tokens
+	return tokens, value
 }
 
 // measureUsualToken returns the length of the first token of value, or 0 if only the pattern can tell.
@@ -39,9 +48,9 @@ func measureUsualToken(value string) int {
 	case '=':
 		return 0
 	case ' ', '\t', '\n', '\f', '\r':
-		return len(value) - len(strings.TrimLeft(value, addressSpaces))
+		return len(value) - len(strings.TrimLeft(value, whiteSpace))
 	}
-	length := strings.IndexAny(value, addressSpaces+`"()<>,;:[`)
+	length := strings.IndexAny(value, whiteSpace+`"()<>,;:[`)
 	switch {
 	case length < 0:
 		return len(value)

@@ -10,7 +10,9 @@ import (
 )
 
 func checkAddressTokens(t *testing.T, value string) {
-	expected, actual := addressTokenPattern.FindAllString(value, -1), splitAddressTokens(value)
+	actual, rest := splitAddressTokens(value)
+	expected := addressTokenPattern.FindAllString(value, -1)
+	require.Empty(t, rest)
 	require.True(t, slices.Equal(expected, actual), "tokens of %q: expected %q, got %q", value, expected, actual)
 }
 

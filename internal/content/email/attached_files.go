@@ -46,10 +46,10 @@ func (l *fileLister) addPart(part *Part, depth int) {
 func (p *Part) listEnclosedParts() []*Part {
 	switch {
 	case p.IsMultipart():
-		if children := p.splitMultipart(); children != nil {
+		if children := p.splitMultipart(maxPartCount + 1); children != nil {
 			return children
 		}
-		return (&Part{MediaType: p.MediaType, Parameters: p.Parameters, Body: p.decodeBody()}).splitMultipart()
+		return (&Part{MediaType: p.MediaType, Parameters: p.Parameters, Body: p.decodeBody()}).splitMultipart(maxPartCount + 1)
 	case p.isOpaqueSMIME():
 		content, _ := ReadSignedContent(p.decodeBody())
 		if signed := Parse(content); signed.Header.Get("Content-Type") != "" {

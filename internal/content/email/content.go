@@ -12,6 +12,7 @@ import (
 // The reasons in UnsearchableParts that several kinds of part share.
 const (
 	reasonEncrypted      = "encrypted"
+	reasonTooDeep        = "nested too deeply"
 	reasonTooLarge       = "too large"
 	reasonTooManyParts   = "too many parts"
 	reasonUnknownCharset = "unknown charset"
@@ -57,27 +58,37 @@ type FileReader func(name, mediaType string, content []byte) (texts []Attachment
 
 // Extract returns the content of a message. With a nil readFile it reads no part of RoleAttachment.
 func (p *Part) Extract(readFile FileReader) (Content, error) {
-	return (&extractor{readFile: readFile, readsImages: p.ReadsImages}).extractContent(p)
+	return (&extractor{readFile: readFile, readsImages: p.ReadsImages, budget: p.newBudget()}).extractContent(p)
 }
 
 func (e *extractor) extractContent(message *Part) (Content, error) {
 	var body textCollector
 	e.addPart(message, &body, 0)
 	text := reading.Join(body.texts, "\n\n")
+	if e.budget.IsExhausted() {
+		text, body.links = text.WithUnlisted(), append(body.links, reading.Text{}.WithUnlisted())
+	}
 	e.content.Text, e.content.Alternatives, e.content.Links = text.Value, text.Alternatives, body.links
-	return e.content, e.err
+	return e.content, cmp.Or(e.err, e.budget.Err())
 }
+
+func (p *Part) newBudget() *reading.Budget { return reading.NewBudget(p.Account, p.countBytes()) }
 
 // ExtractWithHeader is Extract for a message that is itself a file: Text starts with the main header fields, and
 // includes what lies outside the parts.
 func (p *Part) ExtractWithHeader(readFile FileReader) (Content, error) {
-	e := extractor{readFile: readFile, isFile: true, readsImages: p.ReadsImages}
+	e := extractor{readFile: readFile, isFile: true, readsImages: p.ReadsImages, budget: p.newBudget()}
 	return e.extractContent(&Part{MediaType: "message/rfc822", Children: []*Part{p}})
 }
 
-// Render returns the text and the links of a part that is text, and the reasons why some of it is unsearchable.
+// Render returns the text and the links of a part that is text, and the reasons why some of it is unsearchable. The result
+// is incomplete after an error of Account.
 func (p *Part) Render() (text reading.Text, links []reading.Text, reasons []string) {
-	return p.renderContent(p.decodeBody())
+	p.budget = p.newBudget()
+	if text, links, reasons = p.renderContent(p.decodeBody()); p.budget.IsExhausted() {
+		text = text.WithUnlisted()
+	}
+	return text, links, reasons
 }
 
 func (p *Part) renderContent(content []byte) (text reading.Text, links []reading.Text, reasons []string) {
@@ -96,6 +107,7 @@ func (p *Part) renderContent(content []byte) (text reading.Text, links []reading
 type extractor struct {
 	readFile  FileReader
 	content   Content
+	budget    *reading.Budget
 	partCount int
 	err       error
 	// isFile is true for ExtractWithHeader.
@@ -139,8 +151,12 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	if e.partCount == maxPartCount+1 {
 		e.addUnsearchable(name, reasonTooManyParts)
 	}
-	if e.partCount > maxPartCount || e.err != nil {
+	if e.partCount > maxPartCount || e.err != nil || depth > 0 && e.budget.Err() != nil {
 		return
+	}
+	if part.budget = e.budget; part.hasOmittedField {
+		e.addUnsearchable(collector.path+"header", reasonTooLarge)
+		e.budget.Exhaust()
 	}
 	switch {
 	case fileName == "" || part.IsMultipart():
@@ -168,7 +184,7 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	case role == RoleUnread:
 		e.addUnsearchable(name, part.getUnreadReason())
 	case depth > maxNestingDepth:
-		e.addUnsearchable(name, "nested too deeply")
+		e.addUnsearchable(name, reasonTooDeep)
 	case role == RoleBody:
 		e.addContent(part, name, collector, depth)
 	case e.readFile != nil:
@@ -176,7 +192,7 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 	}
 	// The fields of the outermost header are members of the row.
 	if depth > 0 || len(nonFieldLines) > 0 {
-		e.addUndisplayed(undisplayedValues, collector, depth)
+		e.addUndisplayedValues(undisplayedValues, collector, depth)
 	} else {
 		collector.links = append(collector.links, part.listInformationalTexts()...)
 	}
@@ -188,7 +204,11 @@ func (e *extractor) addAttachment(part *Part, name string, depth int) {
 		index := len(e.content.Attachments)
 		collector := textCollector{path: name + "/"}
 		e.addContent(part, name, &collector, depth)
-		if text := reading.Join(append(collector.texts, collector.links...), "\n\n"); text.Value != "" {
+		text := reading.Join(append(collector.texts, collector.links...), "\n\n")
+		if e.budget.IsExhausted() {
+			text = text.WithUnlisted()
+		}
+		if text.Value != "" || e.budget.IsExhausted() {
 			e.content.Attachments = slices.Insert(e.content.Attachments, index, Attachment{name, text.Value, text.Alternatives})
 		}
 		return
@@ -200,9 +220,36 @@ func (e *extractor) addAttachment(part *Part, name string, depth int) {
 	if !part.hasKnownEncoding() {
 		e.addUnsearchable(name, "unsupported format")
 	}
-	if content := part.decodeBody(); !part.isDetachedSignature(content) {
+	content := part.decodeBody()
+	if part.isDecodedInPart {
+		e.addUnlistedAttachment(name)
+	}
+	if !part.isDetachedSignature(content) {
 		e.addFile(name, part.formatMediaType(), content)
 	}
+}
+
+// addUnlistedAttachment stands for the files that the budget has left unread in the part called name.
+func (e *extractor) addUnlistedAttachment(name string) {
+	if e.readFile != nil {
+		e.content.Attachments = append(e.content.Attachments, Attachment{Name: name, Alternatives: []reading.Alternative{reading.Unlisted()}})
+	}
+}
+
+// enterContainer reports whether the budget allows for part and its decoded body to stay in memory while the parts in it are read.
+func (e *extractor) enterContainer(part *Part, name string) bool {
+	// entryBytes is the memory of an entry of a map. A part with at most maxFreeBytes is read even after the budget has ended.
+	const entryBytes, maxFreeBytes = 128, 16 << 10
+	byteCount := entryBytes * (len(part.Header) + len(part.Parameters) + len(part.DispositionParameters))
+	if part.Children == nil && part.isEncoded() {
+		byteCount += len(part.Body)
+	}
+	if byteCount <= maxFreeBytes || e.budget.Hold(byteCount) {
+		return true
+	}
+	e.addUnsearchable(name, reasonTooDeep)
+	e.addUnlistedAttachment(name)
+	return false
 }
 
 // addContent adds a part that is text, or that encloses other parts.
@@ -212,13 +259,16 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 	}
 	children := part.Children
 	var preamble, epilogue []byte
+	var rawChildren [][]byte
 	switch {
 	case children != nil:
+	case (part.IsMultipart() || part.IsMessage() || part.isOpaqueSMIME()) && !e.enterContainer(part, name):
+		return
 	case part.IsMultipart():
-		preamble, children, epilogue = part.splitBody()
+		preamble, rawChildren, epilogue = part.splitBody()
 		// If the boundary never occurs, the body is all there is to search.
-		if children == nil {
-			preamble, children, epilogue = (&Part{MediaType: part.MediaType, Parameters: part.Parameters, Body: part.decodeBody()}).splitBody()
+		if rawChildren == nil {
+			preamble, rawChildren, epilogue = (&Part{MediaType: part.MediaType, Parameters: part.Parameters, Body: part.decodeBody()}).splitBody()
 		}
 	case part.IsMessage():
 		children = []*Part{Parse(part.decodeBody())}
@@ -226,9 +276,16 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 		e.addSignedContent(part, name, collector, depth)
 		return
 	}
-	if children == nil {
+	if part.isDecodedInPart {
+		e.addUnlistedAttachment(name)
+	}
+	if children == nil && rawChildren == nil {
 		e.addText(part, name, collector)
 		return
+	}
+	// Only one of these is parsed at a time, since a header takes far more memory as a map.
+	for _, raw := range rawChildren {
+		e.addPart(part.parseChild(raw), collector, depth+1)
 	}
 	for _, child := range children {
 		if part.IsMessage() {

@@ -31,7 +31,6 @@ var datePatterns = []*regexp.Regexp{
 }
 
 var (
-	commentPattern = regexp.MustCompile(`\((?:[^()\\]|\\.)*\)`)
 	// numericZonePattern excludes offsets of a day or more, so a time is always within a day of its local date.
 	numericZonePattern = regexp.MustCompile(`^([-+])([01]\d|2[0-3])([0-5]\d)$`)
 	monthNames         = strings.Fields("jan feb mar apr may jun jul aug sep oct nov dec")
@@ -72,7 +71,7 @@ func parseUsualDate(value string) (date time.Time, isUsual bool) {
 
 func parseAnyDate(value string, rules source.KeyRules) (date time.Time, ok bool) {
 	for depth := 0; depth < maxNestingDepth && strings.Contains(value, ")"); depth++ {
-		value = commentPattern.ReplaceAllString(value, " ")
+		value = replaceComments(value)
 	}
 	for index, pattern := range datePatterns {
 		groups := pattern.FindStringSubmatch(value)

@@ -17,7 +17,7 @@ var (
 // normalizeClock rewrites a value such as "March 1, 2024 at 11:30 PM" so that datePatterns read its clock.
 func normalizeClock(value string) string {
 	value = clockSpaceReplacer.Replace(value)
-	groups := separatedClockPattern.FindStringSubmatch(commentPattern.ReplaceAllString(value, " "))
+	groups := separatedClockPattern.FindStringSubmatch(replaceComments(value))
 	if groups == nil {
 		return value
 	}

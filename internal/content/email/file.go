@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 // SniffBytes is the length of the prefix that decides between text and binary.
@@ -84,7 +86,10 @@ func (e *extractor) addFile(name, mediaType string, content []byte, knownTexts .
 				text = text.Slice(len(text.Value)-len(rest), len(text.Value)).TrimSpace()
 			}
 		}
-		if text.Value != "" {
+		if slices.ContainsFunc(attachment.Alternatives, reading.Alternative.IsUnlisted) {
+			text = text.WithUnlisted()
+		}
+		if text.Value != "" || len(text.Alternatives) > 0 && text.Alternatives[0].IsUnlisted() {
 			e.content.Attachments = append(e.content.Attachments, Attachment{attachment.Name, text.Value, text.Alternatives})
 		}
 	}

@@ -1,6 +1,8 @@
 package email
 
 import (
+	"bytes"
+	"cmp"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -10,12 +12,10 @@ import (
 )
 
 var (
-	metaCharsetPattern = regexp.MustCompile(`(?i)<meta[^>]+charset\s*=\s*["']?([\w-]+)`)
+	metaCharsetPattern = regexp.MustCompile(`(?i)^<meta[^>]+charset\s*=\s*["']?([\w-]+)`)
 	// foldedLineReplacer and escapeReplacer undo the line folding and the escapes of iCalendar and vCard.
 	foldedLineReplacer = strings.NewReplacer("\r\n ", "", "\r\n\t", "", "\n ", "", "\n\t", "")
 	escapeReplacer     = strings.NewReplacer(`\n`, "\n", `\N`, "\n", `\,`, ",", `\;`, ";", `\\`, `\`)
-	// enrichedCommandPattern matches the markup of RFC 1896.
-	enrichedCommandPattern = regexp.MustCompile(`(?is)<param>.*?</param>|</?[a-z0-9-]{1,60}>`)
 )
 
 // isCalendarOrContact reports whether mediaType is iCalendar or vCard.
@@ -27,9 +27,7 @@ func isCalendarOrContact(mediaType string) bool {
 func (p *Part) renderText(content []byte) (text reading.Text, links []reading.Text, isCharsetKnown bool) {
 	label := decodeParameter(p.Parameters, "charset")
 	if p.MediaType == "text/html" && (label == "" || strings.EqualFold(label, "us-ascii")) && !utf8.Valid(content) {
-		if found := metaCharsetPattern.FindSubmatch(content); found != nil {
-			label = string(found[1])
-		}
+		label = cmp.Or(findMetaCharset(content), label)
 	}
 	if isCalendarOrContact(p.MediaType) {
 		// A line may be folded inside a character.
@@ -50,17 +48,35 @@ func (p *Part) renderText(content []byte) (text reading.Text, links []reading.Te
 	return text, links, isCharsetKnown && isPlausible
 }
 
+// findMetaCharset returns the charset that one of the first meta elements of document declares, or "".
+func findMetaCharset(document []byte) string {
+	const maxElementCount, maxElementBytes = 256, 4 << 10
+	for elementCount := 0; elementCount < maxElementCount; document = document[1:] {
+		index := bytes.IndexByte(document, '<')
+		if index < 0 {
+			break
+		}
+		if document = document[index:]; bytes.EqualFold(document[:min(len(document), len("<meta"))], []byte("<meta")) {
+			if found := metaCharsetPattern.FindSubmatch(document[:min(len(document), maxElementBytes)]); found != nil {
+				return string(found[1])
+			}
+			elementCount++
+		}
+	}
+	return ""
+}
+
 // addDecoding adds decoded, the part in another charset, to the alternatives of its text and of its links.
 func (p *Part) addDecoding(text reading.Text, links []reading.Text, decoded string) (reading.Text, []reading.Text) {
 	otherText, otherLinks := p.renderDecodedText(decoded)
 	for index := range min(len(links), len(otherLinks)) {
-		links[index] = addAligned(links[index], otherLinks[index].Value)
+		links[index] = p.addAligned(links[index], otherLinks[index].Value)
 	}
-	return addAligned(text, otherText.Value), append(links, otherLinks[min(len(links), len(otherLinks)):]...)
+	return p.addAligned(text, otherText.Value), append(links, otherLinks[min(len(links), len(otherLinks)):]...)
 }
 
-func addAligned(text reading.Text, other string) reading.Text {
-	text.Alternatives = reading.Sort(append(text.Alternatives, reading.Align(text.Value, other)...))
+func (p *Part) addAligned(text reading.Text, other string) reading.Text {
+	text.Alternatives = reading.Sort(append(text.Alternatives, reading.Align(text.Value, other, p.budget)...))
 	return text
 }
 
@@ -69,9 +85,9 @@ func (p *Part) renderDecodedText(decoded string) (_ reading.Text, links []readin
 	text := strings.ReplaceAll(decoded, "\r\n", "\n")
 	switch {
 	case p.MediaType == "text/html":
-		return htmltext.Read(text)
+		return htmltext.ReadWithin(text, p.budget)
 	case p.MediaType == "text/enriched":
-		text = enrichedCommandPattern.ReplaceAllString(text, "")
+		text = removeEnrichedCommands(text)
 	case isCalendarOrContact(p.MediaType):
 		text = escapeReplacer.Replace(text)
 	case strings.EqualFold(p.Parameters["format"], "flowed") && strings.EqualFold(p.Parameters["delsp"], "yes"):
@@ -79,6 +95,35 @@ func (p *Part) renderDecodedText(decoded string) (_ reading.Text, links []readin
 		text = joinFlowedLines(text)
 	}
 	return reading.Text{Value: text}, nil
+}
+
+// removeEnrichedCommands removes the markup of RFC 1896.
+func removeEnrichedCommands(text string) string {
+	const maxNameBytes, parameterStart, parameterEnd = 60, "<param>", "</param>"
+	// The offsets of lowered are those of text.
+	lowered := []byte(text)
+	for index, value := range lowered {
+		if value >= 'A' && value <= 'Z' {
+			lowered[index] += 'a' - 'A'
+		}
+	}
+	var plain strings.Builder
+	copied, lastParameterEnd := 0, bytes.LastIndex(lowered, []byte(parameterEnd))
+	for start, value := range lowered {
+		if value != '<' || start < copied {
+			continue
+		}
+		name := bytes.TrimPrefix(lowered[start+1:], []byte("/"))
+		rest := bytes.TrimLeft(name, "abcdefghijklmnopqrstuvwxyz0123456789-")
+		if nameBytes := len(name) - len(rest); nameBytes == 0 || nameBytes > maxNameBytes || !bytes.HasPrefix(rest, []byte(">")) {
+			continue
+		}
+		plain.WriteString(text[copied:start])
+		if copied = len(text) - len(rest) + 1; string(lowered[start:copied]) == parameterStart && copied <= lastParameterEnd {
+			copied += bytes.Index(lowered[copied:], []byte(parameterEnd)) + len(parameterEnd)
+		}
+	}
+	return plain.String() + text[copied:]
 }
 
 // joinFlowedLines joins each line that ends in a space to the next, without that space (RFC 3676).
@@ -103,7 +148,21 @@ func joinFlowedLines(text string) string {
 	return joined.String()
 }
 
-var uuencodedFilePattern = regexp.MustCompile(`(?m)^begin [0-7]{3,4} .+\n[!-M][ -` + "`" + `]+$`)
+var uuencodedFilePattern = regexp.MustCompile(`^begin [0-7]{3,4} .+\n[!-M][ -` + "`" + `]+(\n|$)`)
+
+func hasUuencodedFile(text string) bool {
+	const maxStartBytes = 2 << 10
+	for {
+		if strings.HasPrefix(text, "begin ") && uuencodedFilePattern.MatchString(text[:min(len(text), maxStartBytes)]) {
+			return true
+		}
+		index := strings.Index(text, "\nbegin ")
+		if index < 0 {
+			return false
+		}
+		text = text[index+1:]
+	}
+}
 
 // findEmbeddedReason returns why a block inside text cannot be read, or "".
 func findEmbeddedReason(text string) string {
@@ -112,8 +171,7 @@ func findEmbeddedReason(text string) string {
 		return reasonEncrypted
 	case strings.Contains(text, "(This file must be converted with BinHex"):
 		return "unsupported format"
-	case (strings.HasPrefix(text, "begin ") || strings.Contains(text, "\nbegin ")) &&
-		uuencodedFilePattern.MatchString(text):
+	case hasUuencodedFile(text):
 		return "uuencoded"
 	default:
 		return ""

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/hex"
+	"iter"
 	"net/textproto"
 	"regexp"
 	"slices"
@@ -19,15 +20,29 @@ import (
 // Header holds the unfolded and still encoded fields of a message or part.
 type Header = textproto.MIMEHeader
 
+const (
+	// MaxHeaderBytes bounds the fields that are decoded. It holds about 30,000 recipients.
+	MaxHeaderBytes = 1 << 20
+	// maxFieldCount is more fields than any mail program writes.
+	maxFieldCount = 4096
+)
+
 // ParseHeader reads the fields up to the first empty line, and skips the malformed ones. If raw does not start with a
 // field, all of it is the body.
 func ParseHeader(raw []byte) (header Header, body []byte) {
+	header, body, _ = parseHeader(raw)
+	return header, body
+}
+
+// parseHeader omits the fields that exceed MaxHeaderBytes. Beyond maxFieldCount names it keeps only the fields that are decoded.
+func parseHeader(raw []byte) (header Header, body []byte, hasOmittedField bool) {
 	header = Header{}
+	remainingBytes := MaxHeaderBytes
 	for body = raw; len(body) > 0; {
 		length := 0
 		for line := range bytes.Lines(body) {
 			if length == 0 && len(bytes.TrimRight(line, "\r\n")) == 0 {
-				return header, body[len(line):]
+				return header, body[len(line):], hasOmittedField
 			}
 			if length > 0 && line[0] != ' ' && line[0] != '\t' {
 				break
@@ -36,18 +51,31 @@ func ParseHeader(raw []byte) (header Header, body []byte) {
 		}
 		name, value, hasColon := bytes.Cut(body[:length], []byte(":"))
 		name = bytes.TrimRight(name, " \t")
-		if hasColon && isFieldName(name) {
+		switch {
+		case !hasColon || !isFieldName(name):
+			if len(body) == len(raw) && !bytes.HasPrefix(raw, []byte("From ")) {
+				return header, raw, false
+			}
+		case len(header) >= maxFieldCount && !isInterpretedKey(textproto.CanonicalMIMEHeaderKey(string(name))):
+		case length > remainingBytes:
+			hasOmittedField = true
+		default:
+			remainingBytes -= length
 			header.Add(string(name), unfoldValue(value, bytes.EqualFold(name, []byte("Subject"))))
-		} else if len(body) == len(raw) && !bytes.HasPrefix(raw, []byte("From ")) {
-			return header, raw
 		}
 		body = body[length:]
 	}
-	return header, nil
+	return header, nil, hasOmittedField
+}
+
+// isInterpretedKey reports whether this package reads the field with key.
+func isInterpretedKey(key string) bool {
+	return isDecodedKey[key] || slices.Contains(ReplyFieldNames, key) || strings.EqualFold(key, JournalFieldName) ||
+		slices.Contains([]string{"Message-Id", "Content-Type", "Content-Disposition", "Content-Transfer-Encoding"}, key)
 }
 
 func isFieldName(name []byte) bool {
-	return len(name) > 0 && !bytes.ContainsFunc(name, func(character rune) bool { return character <= ' ' || character > '~' })
+	return len(name) > 0 && !slices.ContainsFunc(name, func(value byte) bool { return value <= ' ' || value > '~' })
 }
 
 // unfoldValue joins the lines of value with spaces. If isText and value is not ASCII, it keeps the line feeds for decodeText.
@@ -72,8 +100,6 @@ var (
 	encodedWordPattern = regexp.MustCompile(`=\?([^?*\s]+)(?:\*[^?\s]*)?\?([BbQq])\?([^?]*|(?:[^\s=]|=+[^\s?=]){1,75}?)\?=`)
 	// truncatedWordPattern matches an encoded word that lacks its closing delimiter. Group 1 is the word without any part of that delimiter.
 	truncatedWordPattern = regexp.MustCompile(`(=\?[\w*-]+\?(?:[Bb]\?[A-Za-z0-9+/]{2,}=*|[Qq]\?[^?\s]+))\??(\s|$)`)
-	hexEscapePattern     = regexp.MustCompile(`=[[:xdigit:]]{2}`)
-	percentPattern       = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 )
 
 // DecodeWords decodes the encoded words of RFC 2047. Unlike mime.WordDecoder it joins the bytes of adjacent words
@@ -115,10 +141,10 @@ func decodeWords(value string) (_ string, isKnown bool) {
 		label = wordLabel
 		end = word[1]
 		if strings.EqualFold(value[word[4]:word[5]], "q") {
-			pending = append(pending, decodeEscapes(hexEscapePattern, strings.ReplaceAll(payload, "_", " "))...)
+			pending = append(pending, decodeEscapes('=', strings.ReplaceAll(payload, "_", " "))...)
 		} else {
 			// An error leaves the bytes that precede it.
-			pending, _ = base64.RawStdEncoding.AppendDecode(pending, []byte(strings.NewReplacer("=", "", " ", "").Replace(payload)))
+			pending, _ = base64.RawStdEncoding.AppendDecode(pending, []byte(paddingReplacer.Replace(payload)))
 		}
 	}
 	flushPending()
@@ -155,12 +181,55 @@ func (p *Part) decodeText(value string) string {
 	return DecodeWords(string(characters))
 }
 
-// decodeEscapes replaces each match of pattern, an escape character and two hexadecimal digits, with its byte.
-func decodeEscapes(pattern *regexp.Regexp, text string) string {
-	return pattern.ReplaceAllStringFunc(text, func(escape string) string {
-		decoded, _ := hex.DecodeString(escape[1:]) // The pattern has checked the digits.
-		return string(decoded)
-	})
+// decodeEscapes replaces each escape that is followed by two hexadecimal digits with their byte.
+func decodeEscapes(escape byte, text string) string {
+	decoded := make([]byte, 0, len(text))
+	for index := 0; index < len(text); index++ {
+		if text[index] == escape && index+2 < len(text) {
+			if extended, err := hex.AppendDecode(decoded, []byte(text[index+1:index+3])); err == nil {
+				decoded, index = extended, index+2
+				continue
+			}
+		}
+		decoded = append(decoded, text[index])
+	}
+	return string(decoded)
+}
+
+// replaceComments replaces each comment of value that encloses no other with a space.
+func replaceComments(value string) string {
+	var replaced strings.Builder
+	copied := 0
+	for start, end := range iterateComments(value) {
+		replaced.WriteString(value[copied:start])
+		replaced.WriteByte(' ')
+		copied = end
+	}
+	return replaced.String() + value[copied:]
+}
+
+// iterateComments yields the start and the end of each comment of value that encloses no other.
+func iterateComments(value string) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for index, start := 0, -1; index < len(value); index++ {
+			switch {
+			case value[index] == '(':
+				start = index
+			case start < 0:
+			case value[index] == '\\':
+				index++
+			case value[index] == ')':
+				if !yield(start, index+1) {
+					return
+				}
+				start = -1
+			}
+		}
+	}
+}
+
+func isAlphanumeric(value byte) bool {
+	return value >= '0' && value <= '9' || value|0x20 >= 'a' && value|0x20 <= 'z'
 }
 
 // transcodeValue converts a field with unencoded 8-bit text from the charset of the body, as mail clients do.
@@ -215,36 +284,79 @@ func NeedsBodyCharset(value string) bool {
 	return !utf8.ValidString(value) || strings.Contains(value, "\x1b")
 }
 
-// parameterPattern also reads the fields that mime.ParseMediaType refuses.
-var parameterPattern = regexp.MustCompile(`[;\s]([\w*.-]+)\s*=\s*(?:"((?:[^"\\]|\\.)*)"?|([^;]*))`)
-
-// parseParameters splits a Content-Type or a Content-Disposition. The first word and the names are in lower case.
+// parseParameters splits a Content-Type or a Content-Disposition. The first word and the names are in lower case. It also reads the
+// fields that mime.ParseMediaType refuses.
 func parseParameters(value string) (firstWord string, parameters map[string]string) {
+	if value == "" {
+		return "", nil
+	}
 	end := strings.IndexAny(value+";", "; \t(")
 	parameters = map[string]string{}
 	for rest := value[end:]; ; {
-		found := parameterPattern.FindStringSubmatchIndex(rest)
-		if found == nil {
+		var name, text string
+		if name, rest = cutParameterName(rest); name == "" {
 			return strings.ToLower(value[:end]), parameters
 		}
-		var text string
-		name, next := strings.ToLower(rest[found[2]:found[3]]), found[1]
+		name = strings.ToLower(name)
 		switch {
-		case found[4] >= 0:
-			text = quotedPairReplacer.Replace(rest[found[4]:found[5]])
+		case strings.HasPrefix(rest, `"`):
+			text, rest = cutQuotedText(rest[1:])
+			text = quotedPairReplacer.Replace(text)
 		case strings.Contains(name, "name"):
 			// Senders leave out the quotes around a file name with spaces.
-			text = strings.TrimSpace(rest[found[6]:found[7]])
+			text, rest = cutBefore(rest, ";")
+			text = strings.TrimSpace(text)
 		default:
-			next = found[6] + strings.IndexAny(rest[found[6]:found[7]]+" ", " \t")
-			text = rest[found[6]:next]
+			text, rest = cutBefore(rest, "; \t")
 		}
 		parameters[name] = text
-		rest = rest[next:]
 	}
 }
 
-var quotedPairReplacer = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+// cutParameterName returns the first name in value that follows a separator and precedes an equals sign, and what follows that sign.
+func cutParameterName(value string) (name, rest string) {
+	for {
+		if _, value = cutBefore(value, ";"+whiteSpace); value == "" {
+			return "", ""
+		}
+		length := 1
+		for length < len(value) && (isAlphanumeric(value[length]) || strings.IndexByte("_*.-", value[length]) >= 0) {
+			length++
+		}
+		if name, value = value[1:length], value[length:]; name == "" {
+			continue
+		}
+		if rest, hasSign := strings.CutPrefix(strings.TrimLeft(value, whiteSpace), "="); hasSign {
+			return name, strings.TrimLeft(rest, whiteSpace)
+		}
+	}
+}
+
+// cutBefore splits text before the first of delimiters, or at its end.
+func cutBefore(text, delimiters string) (before, rest string) {
+	if index := strings.IndexAny(text, delimiters); index >= 0 {
+		return text[:index], text[index:]
+	}
+	return text, ""
+}
+
+// cutQuotedText splits text, which follows an opening quote, at the closing one. That may be missing.
+func cutQuotedText(text string) (quoted, rest string) {
+	for index := 0; index < len(text); index++ {
+		switch {
+		case text[index] == '"', text[index] == '\\' && index+1 == len(text):
+			return text[:index], text[index+1:]
+		case text[index] == '\\':
+			index++
+		}
+	}
+	return text, ""
+}
+
+var (
+	quotedPairReplacer = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+	paddingReplacer    = strings.NewReplacer("=", "", " ", "")
+)
 
 // decodeParameter returns a MIME parameter, which RFC 2231 may have split and percent-encoded.
 func decodeParameter(parameters map[string]string, name string) string {
@@ -253,11 +365,21 @@ func decodeParameter(parameters map[string]string, name string) string {
 	return cmp.Or(text, parameters[name])
 }
 
+func hasExtendedParameter(parameters map[string]string) bool {
+	for name := range parameters {
+		if strings.Contains(name, "*") {
+			return true
+		}
+	}
+	return false
+}
+
 // joinParameter returns the charset and the bytes of a parameter in the form of RFC 2231, or empty strings.
 func joinParameter(parameters map[string]string, name string) (label, joined string) {
-	if len(parameters) == 0 {
+	if !hasExtendedParameter(parameters) {
 		return "", ""
 	}
+	var pieces strings.Builder
 	for index := -1; ; index++ {
 		key := name + "*" + strconv.Itoa(index)
 		value, isEncoded := parameters[key+"*"]
@@ -265,20 +387,20 @@ func joinParameter(parameters map[string]string, name string) (label, joined str
 			value, isEncoded = parameters[name+"*"]
 		}
 		if isEncoded {
-			if pieces := strings.SplitN(value, "'", 3); index <= 0 && len(pieces) == 3 {
-				label = pieces[0]
-				value = pieces[2]
+			if fields := strings.SplitN(value, "'", 3); index <= 0 && len(fields) == 3 {
+				label = fields[0]
+				value = fields[2]
 			}
-			value = decodeEscapes(percentPattern, value)
+			value = decodeEscapes('%', value)
 		} else {
 			value = parameters[key]
 			if value == "" && index >= 0 {
 				break
 			}
 		}
-		joined += value
+		pieces.WriteString(value)
 	}
-	return label, joined
+	return label, pieces.String()
 }
 
 // ParseMessageID removes the angle brackets, and any comment after them.

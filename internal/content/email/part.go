@@ -6,13 +6,10 @@ package email
 import (
 	"bytes"
 	"cmp"
-	"io"
 	"regexp"
-	"slices"
 	"strings"
-	"unicode"
 
-	gomessage "github.com/emersion/go-message"
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 // maxNestingDepth bounds the work on one message, which is its size times its depth.
@@ -36,7 +33,15 @@ type Part struct {
 	Children []*Part
 	// ReadsImages, on the part that is extracted, makes every image below it an attachment.
 	ReadsImages bool
+	// Account, on the part that is extracted or rendered, belongs to the request that reads it.
+	Account reading.Account
 
+	// budget is set while the part is extracted or rendered.
+	budget *reading.Budget
+	// hasOmittedField is true if Header lacks a field because of maxHeaderBytes.
+	hasOmittedField bool
+	// isDecodedInPart is true if decodeBody has exceeded budget.
+	isDecodedInPart bool
 	// rawHeader is set only by Parse and SetRawHeader.
 	rawHeader []byte
 }
@@ -44,7 +49,9 @@ type Part struct {
 // Parse reads a whole message. The result refers to raw.
 func Parse(raw []byte) *Part {
 	raw = bytes.TrimPrefix(raw, []byte("\ufeff"))
-	part := NewPart(ParseHeader(raw))
+	header, body, hasOmittedField := parseHeader(raw)
+	part := NewPart(header, body)
+	part.hasOmittedField = hasOmittedField
 	end := part.findHeaderEnd(raw[:len(raw)-len(part.Body)])
 	part.rawHeader, part.Body = raw[:end], raw[end:]
 	return part
@@ -127,6 +134,9 @@ func (p *Part) isOpaqueSMIME() bool {
 		(p.MediaType == "application/octet-stream" && strings.EqualFold(p.GetFileName(), "smime.p7m"))
 }
 
+// maxSignatureBytes bounds the time that pgpSignaturePattern takes. A longer signature is read as a file.
+const maxSignatureBytes = 256 << 10
+
 // pgpSignaturePattern matches a file that consists of an armored signature (RFC 9580, section 6.2).
 var pgpSignaturePattern = regexp.MustCompile(`^\s*-----BEGIN PGP SIGNATURE-----\s*\n([^-].*\n)*-----END PGP SIGNATURE-----\s*$`)
 
@@ -137,7 +147,7 @@ func (p *Part) isDetachedSignature(content []byte) bool {
 		signed, reason := ReadSignedContent(content)
 		return len(signed) == 0 && reason == ""
 	}
-	return p.MediaType == "application/pgp-signature" && pgpSignaturePattern.Match(content)
+	return p.MediaType == "application/pgp-signature" && len(content) <= maxSignatureBytes && pgpSignaturePattern.Match(content)
 }
 
 // getUnreadReason returns why the type alone rules out reading the part, or "".
@@ -154,34 +164,44 @@ func (p *Part) getUnreadReason() string {
 	}
 }
 
-// splitMultipart returns nil if the boundary never occurs. Unlike mime/multipart it keeps the parts after one with a
-// malformed header, and the last part of a body that lacks its closing boundary.
-func (p *Part) splitMultipart() []*Part {
-	_, children, _ := p.splitBody()
+// splitMultipart returns the first maxCount parts, or nil if the boundary never occurs.
+func (p *Part) splitMultipart(maxCount int) (children []*Part) {
+	_, rawChildren, _ := p.splitBody()
+	for _, raw := range rawChildren[:min(len(rawChildren), maxCount)] {
+		children = append(children, p.parseChild(raw))
+	}
 	return children
 }
 
-// splitBody is splitMultipart that also returns the bytes before the first boundary and after the closing one.
-func (p *Part) splitBody() (preamble []byte, children []*Part, epilogue []byte) {
-	body, delimiter := p.Body, p.getDelimiter()
-	addChild := func(raw []byte) {
-		child := Parse(raw)
-		if p.MediaType == "multipart/digest" && child.Header.Get("Content-Type") == "" {
-			child.MediaType = "message/rfc822"
-		}
-		children = append(children, child)
+func (p *Part) parseChild(raw []byte) *Part {
+	child := Parse(raw)
+	if p.MediaType == "multipart/digest" && child.Header.Get("Content-Type") == "" {
+		child.MediaType = "message/rfc822"
 	}
-	start, offset := -1, 0
-	for line := range bytes.Lines(body) {
-		offset += len(line)
-		isDelimiter, isClosing := parseDelimiterLine(line, delimiter)
-		if !isDelimiter {
+	return child
+}
+
+// splitBody returns the bytes before the first boundary, those of each part, and those after the closing boundary. Unlike
+// mime/multipart it keeps the parts after one with a malformed header, and the last part of a body that lacks its closing boundary.
+func (p *Part) splitBody() (preamble []byte, children [][]byte, epilogue []byte) {
+	body, delimiter := p.Body, p.getDelimiter()
+	start := -1
+	for offset := 0; offset < len(body); {
+		index := bytes.Index(body[offset:], delimiter)
+		if index < 0 {
+			break
+		}
+		lineStart := offset + index
+		_, rest, _ := bytes.Cut(body[lineStart:], []byte("\n"))
+		offset = len(body) - len(rest)
+		isDelimiter, isClosing := parseDelimiterLine(body[lineStart:offset], delimiter)
+		if !isDelimiter || lineStart > 0 && body[lineStart-1] != '\n' {
 			continue
 		}
 		if start >= 0 {
-			addChild(bytes.TrimSuffix(bytes.TrimSuffix(body[start:offset-len(line)], []byte("\n")), []byte("\r")))
+			children = append(children, bytes.TrimSuffix(bytes.TrimSuffix(body[start:lineStart], []byte("\n")), []byte("\r")))
 		} else {
-			preamble = body[:offset-len(line)]
+			preamble = body[:lineStart]
 		}
 		start = offset
 		// The parts beyond maxPartCount are not read, and one of them suffices to report that.
@@ -190,9 +210,18 @@ func (p *Part) splitBody() (preamble []byte, children []*Part, epilogue []byte) 
 		}
 	}
 	if start >= 0 {
-		addChild(body[start:])
+		children = append(children, body[start:])
 	}
 	return preamble, children, nil
+}
+
+// countBytes returns the size of the part with those that it encloses.
+func (p *Part) countBytes() int {
+	byteCount := len(p.rawHeader) + len(p.Body)
+	for _, child := range p.Children {
+		byteCount += child.countBytes()
+	}
+	return byteCount
 }
 
 func (p *Part) getDelimiter() []byte { return []byte("--" + decodeParameter(p.Parameters, "boundary")) }
@@ -201,139 +230,4 @@ func parseDelimiterLine(line, delimiter []byte) (isDelimiter, isClosing bool) {
 	suffix, hasDelimiter := bytes.CutPrefix(line, delimiter)
 	suffix, isClosing = bytes.CutPrefix(suffix, []byte("--"))
 	return hasDelimiter && len(delimiter) > len("--") && len(bytes.TrimSpace(suffix)) == 0, isClosing
-}
-
-// getEncodingName returns the first word of TransferEncoding in lower case, without comments and quotes.
-func (p *Part) getEncodingName() string {
-	name := p.TransferEncoding
-	if strings.Contains(name, "(") {
-		name = commentPattern.ReplaceAllString(name, " ")
-	}
-	const delimiters = " \t;,\"'("
-	name = strings.TrimLeft(name, delimiters)
-	return strings.ToLower(name[:strings.IndexAny(name+";", delimiters)])
-}
-
-// hasKnownEncoding reports whether decodeBody returns the content. Senders also write "8 bits", a charset or "none" for no encoding.
-func (p *Part) hasKnownEncoding() bool {
-	name := p.getEncodingName()
-	return slices.Contains([]string{"", "base64", "quoted-printable", "binary", "none", "plain", "text"}, name) ||
-		unicode.IsDigit(rune(name[0])) || findEncoding(name) != nil
-}
-
-var softBreakPattern = regexp.MustCompile(`=[ \t]*\r?\n$`)
-
-var (
-	// innerPaddingPattern matches a line of base64 that consists of several separately padded segments.
-	innerPaddingPattern  = regexp.MustCompile(`^([A-Za-z0-9+/]+==?){1,64}[A-Za-z0-9+/]+=*$`)
-	paddedSegmentPattern = regexp.MustCompile(`[^=]+=*`)
-)
-
-// minEncodedLineBytes is the least length at which encoders wrap base64.
-const minEncodedLineBytes = 60
-
-// decodeBody removes the transfer encoding. It keeps a malformed line undecoded, such as the footer that a list server
-// appends to base64.
-func (p *Part) decodeBody() []byte {
-	name := p.getEncodingName()
-	if name != "base64" && name != "quoted-printable" {
-		return p.Body
-	}
-	var header gomessage.Header
-	header.Set("Content-Type", "application/octet-stream")
-	header.Set("Content-Transfer-Encoding", name)
-	var content bytes.Buffer
-	content.Grow(len(p.Body) + bytes.MinRead)
-	appendDecoded := func(encoded []byte) error {
-		entity, _ := gomessage.New(header, bytes.NewReader(encoded)) // It fails only on an unknown encoding or charset.
-		_, err := io.Copy(&content, entity.Body)
-		return err
-	}
-	if appendDecoded(p.Body) == nil {
-		return content.Bytes()
-	}
-	content.Reset()
-	var carried, footer []byte
-	flushCarried := func() {
-		if len(carried) > 1 {
-			_ = appendDecoded(append(carried, "=="[len(carried)-2:]...)) // The characters are valid, and lacked their padding.
-		}
-		carried = nil
-	}
-	hasMalformedLine, offset, footerOffset := false, 0, -1
-	if name == "base64" {
-		footerOffset = findBase64Footer(p.Body)
-	}
-	for line := range bytes.Lines(p.Body) {
-		if offset == footerOffset && len(carried) > 0 {
-			flushCarried()
-			content.WriteByte('\n')
-		}
-		hasMalformedLine = hasMalformedLine || offset == footerOffset
-		offset += len(line)
-		length, originalLine, previousCarried := content.Len(), line, carried
-		if name == "base64" {
-			line, carried = alignBase64(carried, line)
-		}
-		segments := [][]byte{line}
-		if name == "base64" && bytes.ContainsRune(line, '=') && innerPaddingPattern.Match(line) {
-			segments = paddedSegmentPattern.FindAll(line, -1)
-		}
-		if slices.ContainsFunc(segments, func(segment []byte) bool { return appendDecoded(segment) != nil }) {
-			content.Truncate(length)
-			if name == "base64" {
-				content.WriteByte('\n')
-				content.Write(originalLine)
-				carried, hasMalformedLine = previousCarried, true
-			} else {
-				content.WriteString(decodeEscapes(hexEscapePattern, softBreakPattern.ReplaceAllString(string(line), "")))
-			}
-		} else if hasMalformedLine && len(originalLine) < minEncodedLineBytes {
-			// A line of a footer may also be valid base64.
-			footer = append(footer, originalLine...)
-		}
-	}
-	flushCarried()
-	if len(bytes.TrimSpace(footer)) > 0 {
-		content.WriteByte('\n')
-		content.Write(footer)
-	}
-	return content.Bytes()
-}
-
-// alignBase64 returns the whole groups of four characters in carried and line, and the rest. A line that is not base64
-// is returned as it is.
-func alignBase64(carried, line []byte) (groups, rest []byte) {
-	trimmed := bytes.TrimSpace(line)
-	if !isBase64(trimmed) {
-		return line, carried
-	}
-	groups = append(bytes.Clone(carried), trimmed...)
-	return groups[:len(groups)/4*4], bytes.TrimRight(groups[len(groups)/4*4:], "=")
-}
-
-func isBase64(text []byte) bool {
-	return len(bytes.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=")) == 0
-}
-
-// findBase64Footer returns the offset of the text that follows the encoded lines of body, or -1. That text starts with a line that is
-// not base64, or after a short last line and an empty one, and has no encoded line as long as the first.
-func findBase64Footer(body []byte) (footerOffset int) {
-	footerOffset = -1
-	offset, firstLength, previousLength, isAfterLastLine := 0, 0, 0, false
-	for line := range bytes.Lines(body) {
-		switch trimmed := bytes.TrimSpace(line); {
-		case len(trimmed) == 0:
-			isAfterLastLine = previousLength > 0 && previousLength < max(firstLength, minEncodedLineBytes) && previousLength%4 != 0
-		case isBase64(trimmed) && (firstLength == 0 || len(trimmed) == firstLength):
-			footerOffset, firstLength, previousLength, isAfterLastLine = -1, len(trimmed), len(trimmed), false
-		case footerOffset >= 0:
-		case !isBase64(trimmed) || isAfterLastLine:
-			footerOffset = offset
-		default:
-			previousLength = len(trimmed)
-		}
-		offset += len(line)
-	}
-	return footerOffset
 }

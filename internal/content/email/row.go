@@ -73,7 +73,7 @@ func (p *Part) findCharset() string {
 	for depth := 0; p.IsMultipart() && depth < maxNestingDepth; depth++ {
 		children := p.Children
 		if children == nil {
-			children = p.splitMultipart()
+			children = p.splitMultipart(1)
 		}
 		if len(children) == 0 {
 			break

@@ -64,8 +64,6 @@ func HasOnlyFields(rawHeader []byte) bool {
 // classifyHeaderLines returns the lines of rawHeader that belong to no field, which are the body if the empty line before it is
 // missing, and the values that a mail client does not show, apart from transport fields.
 func classifyHeaderLines(rawHeader []byte) (nonFieldLines, undisplayedValues []byte) {
-	// No mail program writes more fields. The names of further ones are not tested, which bounds the work.
-	const maxFieldCount = 4096
 	var ignored []byte
 	target, fieldCount := &nonFieldLines, 0
 	for line := range bytes.Lines(rawHeader) {
@@ -98,7 +96,7 @@ func classifyHeaderLines(rawHeader []byte) (nonFieldLines, undisplayedValues []b
 			*target = append(*target, line...)
 		}
 	}
-	return nonFieldLines, []byte(DecodeWords(string(undisplayedValues)))
+	return nonFieldLines, undisplayedValues
 }
 
 // recoverBody returns p with nonFieldLines as its body if it has no other. Otherwise it returns them as a part of their own,
@@ -119,11 +117,23 @@ func (p *Part) recoverBody(nonFieldLines []byte) (recovered, leading *Part) {
 	return p, leading
 }
 
+// addUndisplayedValues is addUndisplayed for the values of header fields.
+func (e *extractor) addUndisplayedValues(values []byte, collector *textCollector, depth int) {
+	// Package encoded finds the encoded words of a longer text.
+	if len(values) <= MaxHeaderBytes {
+		values = []byte(DecodeWords(string(values)))
+	}
+	e.addUndisplayed(values, collector, depth)
+}
+
 // addUndisplayed adds bytes of a message that lie outside all of its parts. They may be a whole message, if its file has no
 // recognizable separator.
 func (e *extractor) addUndisplayed(raw []byte, collector *textCollector, depth int) {
 	raw = bytes.TrimSpace(raw)
-	raw = raw[len(mimeNoticePattern.Find(raw)):]
+	const maxNoticeBytes = 4 << 10
+	if notice := mimeNoticePattern.Find(raw[:min(len(raw), maxNoticeBytes)]); len(notice) < maxNoticeBytes {
+		raw = raw[len(notice):]
+	}
 	if len(raw) > 0 {
 		e.addUndisplayedPart(&Part{MediaType: "text/plain", Body: raw}, collector, depth)
 	}

@@ -33,7 +33,7 @@ func (s *scanner) noteLetterDelimiter(before, after string) {
 
 // scanLetterDelimiters adds a space in place of each letter that may delimit or quote values, as þ does in a Concordance load file.
 // A letter of Latin-1 may do so if it stands on both sides of a separator of values, or of a whole line.
-func (s *scanner) scanLetterDelimiters(lines []string) {
+func (s *scanner) scanLetterDelimiters() {
 	hasThorn, hasEth := false, false
 	s.scanOccurrences(latinLeadingByte, func(start int) int {
 		hasThorn, hasEth = hasThorn || strings.HasPrefix(s.text[start:], string(thorn)), hasEth || strings.HasPrefix(s.text[start:], "ð")
@@ -47,7 +47,7 @@ func (s *scanner) scanLetterDelimiters(lines []string) {
 		}
 		return 0
 	})
-	for _, line := range lines {
+	for line := range strings.Lines(s.text) {
 		if strings.HasPrefix(line, latinLeadingByte) {
 			s.noteLetterDelimiter(trimLineBreak(line), line)
 		}

@@ -14,13 +14,29 @@ import (
 // maxDepth bounds the nested encodings. Each mail filter that rewrites a link adds one, as does each JSON string around another.
 const maxDepth = 6
 
-// FindAlternatives returns the alternatives of text, which may be any part of a longer one. They are sorted.
+const (
+	// maxAlternativeCount bounds the memory of one call, to about 5 MB. It is four times what the matcher accepts in a window,
+	// since most alternatives of a dense text are deleted as separators or repeats.
+	maxAlternativeCount = 48_000
+	// maxLayerBytes bounds the decoded copies of a text.
+	maxLayerBytes = 8 << 20
+	// maxStepCount bounds the time of one call. A step is a line, or a place where an encoding may start.
+	maxStepCount = 256 << 10
+)
+
+// FindAlternatives returns the alternatives of text, which may be any part of a longer one. They are sorted. Beyond a limit it returns
+// only the result of reading.Unlisted.
 func FindAlternatives(text string) []reading.Alternative {
 	if !strings.Contains(text, "\n") {
 		text = strings.ReplaceAll(text, "\r", "\n") // These are the line ends of classic Mac OS.
 	}
+	remaining := limits{alternativeCount: maxAlternativeCount, layerBytes: maxLayerBytes, stepCount: maxStepCount}
+	alternatives := findAlternatives(text, 0, &remaining)
+	if remaining.isExceeded() {
+		return []reading.Alternative{reading.Unlisted()}
+	}
 	// Most escapes of JSON inside JSON only replace one separator with another.
-	return slices.DeleteFunc(findAlternatives(text, 0), func(a reading.Alternative) bool {
+	return slices.DeleteFunc(alternatives, func(a reading.Alternative) bool {
 		return isSeparator(text[a.Start:a.End]) && isSeparator(a.Text)
 	})
 }
@@ -36,35 +52,57 @@ func NewText(text string) reading.Text {
 	return reading.Text{Value: text, Alternatives: FindAlternatives(text)}
 }
 
+// limits holds what remains for the layers of one text.
+type limits struct{ alternativeCount, layerBytes, stepCount int }
+
+func (l *limits) isExceeded() bool { return l.alternativeCount|l.layerBytes|l.stepCount < 0 }
+
+// takeStep reports whether the scan may continue.
+func (l *limits) takeStep() bool {
+	l.stepCount--
+	return !l.isExceeded()
+}
+
 // scanner collects the alternatives of one layer of encoding.
 type scanner struct {
 	text    string
 	isASCII bool
+	limits  *limits
 	// decodings are applied to get the next layer. Of those that overlap, the first counts. variants are not applied.
 	decodings, variants []reading.Alternative
 	letterDelimiters    []rune
 }
 
 func (s *scanner) addDecoding(start, end int, text string) {
-	s.decodings = append(s.decodings, reading.Alternative{Start: start, End: end, Text: text})
+	if s.limits.alternativeCount--; !s.limits.isExceeded() {
+		s.decodings = append(s.decodings, reading.Alternative{Start: start, End: end, Text: text})
+	}
 }
 
 func (s *scanner) addVariant(start, end int, text string) {
-	s.variants = append(s.variants, reading.Alternative{Start: start, End: end, Text: text})
+	if s.limits.alternativeCount--; !s.limits.isExceeded() {
+		s.variants = append(s.variants, reading.Alternative{Start: start, End: end, Text: text})
+	}
 }
 
-func findAlternatives(text string, depth int) []reading.Alternative {
-	s := scanner{text: text, isASCII: countCharacters(text) == len(text) && utf8.ValidString(text)}
+func findAlternatives(text string, depth int, remaining *limits) []reading.Alternative {
+	s := scanner{text: text, limits: remaining, isASCII: countCharacters(text) == len(text) && utf8.ValidString(text)}
 	s.scanEscapes()
 	s.scanLinks()
 	s.scanRecords()
 	if depth > 0 && !s.isASCII {
 		s.scanCharacterPairs()
 	}
+	if len(s.decodings) > 0 {
+		remaining.layerBytes -= len(text)
+	}
+	if remaining.isExceeded() {
+		return nil
+	}
 	alternatives := slices.Concat(s.decodings, s.variants)
 	if len(s.decodings) > 0 && depth < maxDepth {
 		next := applyDecodings(text, s.decodings)
-		for _, inner := range findAlternatives(next.text, depth+1) {
+		for _, inner := range findAlternatives(next.text, depth+1, remaining) {
 			alternatives = append(alternatives, next.mapToSource(inner))
 		}
 	}

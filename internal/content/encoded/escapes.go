@@ -45,7 +45,7 @@ var scanFunctions = [256]func(s *scanner, start int) int{
 }
 
 func (s *scanner) scanEscapes() {
-	for index := findEscape(s.text, 0); index < len(s.text); index = findEscape(s.text, index) {
+	for index := findEscape(s.text, 0); index < len(s.text) && s.limits.takeStep(); index = findEscape(s.text, index) {
 		index += max(1, scanFunctions[s.text[index]](s, index))
 	}
 }

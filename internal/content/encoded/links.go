@@ -59,7 +59,7 @@ func (s *scanner) scanLinks() {
 
 // scanOccurrences calls scan with each offset of substring. scan returns the length of what it has read, or 0.
 func (s *scanner) scanOccurrences(substring string, scan func(start int) int) {
-	for offset := 0; ; {
+	for offset := 0; s.limits.takeStep(); {
 		index := strings.Index(s.text[offset:], substring)
 		if index < 0 {
 			return

@@ -34,10 +34,12 @@ type recordSyntax struct {
 
 // scanRecords adds the places where a record format splits a word, and those where it joins two.
 func (s *scanner) scanRecords() {
-	lines := slices.AppendSeq(make([]string, 0, strings.Count(s.text, "\n")+1), strings.Lines(s.text))
-	syntax := s.detectSyntax(lines)
+	if s.limits.stepCount -= strings.Count(s.text, "\n"); s.limits.isExceeded() {
+		return
+	}
+	syntax := s.detectSyntax()
 	start := 0
-	for _, line := range lines {
+	for line := range strings.Lines(s.text) {
 		content := trimLineBreak(line)
 		end, next := start+len(content), s.text[start+len(line):]
 		isFull := len(syntax.wrapWidths) > 0 &&
@@ -64,7 +66,7 @@ func (s *scanner) scanRecords() {
 	}
 	s.scanSubfields(syntax)
 	if !s.isASCII {
-		s.scanLetterDelimiters(lines)
+		s.scanLetterDelimiters()
 	}
 }
 
@@ -119,10 +121,10 @@ func hasSWIFTTag(line string) bool {
 	return line != "" && line[0] == ':' && swiftTagPattern.MatchString(line[:min(len(line), len(":00A:"))])
 }
 
-func (s *scanner) detectSyntax(lines []string) (syntax recordSyntax) {
-	const minWidth = 20
-	byteWidths, characterWidths := make([]int, 0, len(lines)), make([]int, 0, len(lines))
-	for _, line := range lines {
+func (s *scanner) detectSyntax() (syntax recordSyntax) {
+	const minWidth, usualLineCount = 20, 128
+	byteWidths, characterWidths := make([]int, 0, usualLineCount), make([]int, 0, usualLineCount)
+	for line := range strings.Lines(s.text) {
 		syntax.isSWIFT = syntax.isSWIFT || hasSWIFTTag(line)
 		if content := trimLineBreak(line); len(content) >= minWidth {
 			byteWidths, characterWidths = append(byteWidths, len(content)), append(characterWidths, s.countCharacters(content))

@@ -2,6 +2,7 @@ package extract
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -16,8 +17,8 @@ const (
 	chunkBytes = 16 << 10
 	// breakMarker stands for writeOptionalBreak in a text that is written later. It is a Unicode noncharacter, so no text needs it.
 	breakMarker = microsoft.OptionalBreak
-	// An alternative takes alternativeMemoryBytes in the arrays that hold it, and counts as alternativeTextBytes against maxTextBytes.
-	alternativeMemoryBytes, alternativeTextBytes = 96, 8
+	// An alternative counts as alternativeTextBytes against maxTextBytes.
+	alternativeTextBytes = 8
 )
 
 // textBuffer collects text in chunks. One growing array would leave several times its size in garbage.
@@ -74,6 +75,8 @@ type part struct {
 	// textMemoryBytes is what is charged for the buffers.
 	textMemoryBytes  int
 	encodedFileCount int
+	// hasUnlistedReadings is true if a text with the result of reading.Unlisted was written.
+	hasUnlistedReadings bool
 }
 
 func (p *part) countTextBytes() int { return p.body.byteCount + p.notes.byteCount + p.values.byteCount }
@@ -169,7 +172,7 @@ func (x *extraction) chargeAlternatives(alternativeCount, textBytes int) error {
 	if x.remainingTextBytes < 0 {
 		return partError{ReasonTooLarge}
 	}
-	return x.charge(alternativeCount*alternativeMemoryBytes + textBytes)
+	return x.charge(alternativeCount*reading.AlternativeBytes + textBytes)
 }
 
 // addAlternative adds another reading of a range of buffer.
@@ -189,6 +192,9 @@ func (x *extraction) writeVerbatim(buffer *textBuffer, text string) error {
 // writeReadings is write for a text with alternatives.
 func (x *extraction) writeReadings(buffer *textBuffer, text reading.Text) error {
 	offset := buffer.byteCount
+	if slices.ContainsFunc(text.Alternatives, reading.Alternative.IsUnlisted) {
+		x.part.hasUnlistedReadings, text.Alternatives = true, nil // They can change no result.
+	}
 	err := x.writeVerbatim(buffer, text.Value)
 	for index := 0; index < len(text.Alternatives) && err == nil; index++ {
 		alternative := text.Alternatives[index]

@@ -39,6 +39,7 @@ func (x *extraction) checkQuotedPrintable(text string) error {
 
 func (x *extraction) decodeQuotedPrintable(encoded []byte, charset string) string {
 	source := email.Part{MediaType: typePlain, Parameters: map[string]string{"charset": charset}, TransferEncoding: "quoted-printable", Body: encoded}
+	source.Account.Context = x.ctx // The extraction ends with its error.
 	text, _, reasons := source.Render()
 	for _, reason := range reasons {
 		x.addReason(Reason(reason))

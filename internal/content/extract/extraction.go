@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 // extraction is the state of one call of ReadFile.
@@ -43,7 +45,10 @@ func (x *extraction) addPart(name string, read func() error) error {
 	}
 	err = x.recordFailure(err)
 	text := x.part.joinText()
-	if text.Value != "" {
+	if x.part.hasUnlistedReadings {
+		text = text.WithUnlisted()
+	}
+	if text.Value != "" || x.part.hasUnlistedReadings {
 		x.result.Texts = slices.Insert(x.result.Texts, index, Text{Name: name, Text: text.Value, Alternatives: text.Alternatives})
 	}
 	x.refund(max(0, x.part.textMemoryBytes-x.part.countTextBytes()))
@@ -138,6 +143,12 @@ func (x *extraction) reserve(byteCount int) error {
 func (x *extraction) release(byteCount int) {
 	x.refund(byteCount)
 	x.reservedBytes -= byteCount
+}
+
+// newAccount returns the account of a message or a text, which stays charged until the open part ends. It leaves half of the
+// remaining memory to the text.
+func (x *extraction) newAccount() reading.Account {
+	return reading.Account{Context: x.ctx, Reserve: x.reserve, MaxBytes: max(1, x.remainingMemoryBytes/2)}
 }
 
 // spend counts byteCount against maxDecodedBytes.

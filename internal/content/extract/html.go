@@ -17,6 +17,9 @@ func (x *extraction) readHTMLData(document []byte) error {
 	defer x.release(2 * len(document))
 	tokenizer := html.NewTokenizer(bytes.NewReader(document))
 	for tokenizer.Next() != html.ErrorToken {
+		if err := x.spend(0); err != nil {
+			return err
+		}
 		for _, value := range listDataAttributes(tokenizer) {
 			if err := x.writeNote(backslash.Unescape(x.decodeUndeclared(string(value)))); err != nil {
 				return err

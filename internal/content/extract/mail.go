@@ -153,7 +153,7 @@ func (x *extraction) readMessage(raw []byte) error {
 
 func (x *extraction) readParsedMessage(message *email.Part) error {
 	prefix := x.part.name + "/"
-	message.ReadsImages = x.extractor.OCR != nil
+	message.ReadsImages, message.Account = x.extractor.OCR != nil, x.newAccount()
 	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
 		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
 	})

@@ -15,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
-	"github.com/fedsearch/fedsearch/internal/content/htmltext"
 )
 
 // The media types that select a reader of text.
@@ -150,7 +149,14 @@ func (x *extraction) readTypedText(source *email.Part) error {
 		}
 		source.Body = decoded
 	}
+	reservedBytes := x.reservedBytes
+	source.Account = x.newAccount()
 	text, links, reasons := source.Render()
+	if err := cmp.Or(x.memoryErr, x.ctx.Err()); err != nil {
+		return err
+	}
+	workingBytes += x.reservedBytes - reservedBytes
+	x.part.hasUnlistedReadings = x.part.hasUnlistedReadings || slices.ContainsFunc(text.Alternatives, reading.Alternative.IsUnlisted)
 	for _, reason := range reasons {
 		x.addReason(Reason(reason))
 	}
@@ -213,9 +219,6 @@ func (x *extraction) fitText(source *email.Part) (workingBytes int) {
 		maxBytes = maxTextBytes
 	}
 	workingBytes = copyCount * len(source.Body)
-	if source.MediaType == typeHTML {
-		workingBytes += htmltext.EstimateAlternativeMemory(source.Body)
-	}
 	if !utf8.Valid(source.Body) {
 		// A byte outside ASCII becomes up to three.
 		workingBytes += copyCount * 2 * countHighBytes(source.Body)

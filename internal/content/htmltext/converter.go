@@ -7,18 +7,23 @@ import (
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
 
+	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 )
 
 // separatingProperties holds the CSS by which an inline element may be displayed apart from its neighbors.
 var separatingProperties = strings.Fields("display float position margin padding border visibility vertical-align line-through")
 
-var depthStepByTokenType = map[html.TokenType]int{html.StartTagToken: 1, html.EndTagToken: -1}
+var depthStepByTokenType = [...]int{html.StartTagToken: 1, html.EndTagToken: -1, html.SelfClosingTagToken: 0}
+
+// revisionStartBytes is the memory of each element of a full array of revisionStarts that grows.
+const revisionStartBytes = 16
 
 // converter is the state of one call of convertDocument.
 type converter struct {
 	tokenizer    *html.Tokenizer
-	convertInner func(string) reading.Text
+	budget       *reading.Budget
+	convertInner func(string, *reading.Budget) reading.Text
 	writer       textWriter
 	links        []reading.Text
 	isListed     map[string]bool
@@ -35,12 +40,15 @@ type converter struct {
 	hasLayoutRules bool
 }
 
-func convertDocument(document string, convertInner func(string) reading.Text) (text reading.Text, links []reading.Text) {
+func convertDocument(
+	document string, budget *reading.Budget, convertInner func(string, *reading.Budget) reading.Text,
+) (text reading.Text, links []reading.Text) {
 	c := converter{
 		tokenizer: html.NewTokenizer(strings.NewReader(document)), convertInner: convertInner, annotationStart: -1,
-		isListed: map[string]bool{"": true}, styledDepths: map[atom.Atom]int{}, revisionStarts: map[atom.Atom][]int{},
+		budget: budget, writer: textWriter{budget: budget},
+		isListed: map[string]bool{}, styledDepths: map[atom.Atom]int{}, revisionStarts: map[atom.Atom][]int{},
 	}
-	for tokenType := c.tokenizer.Next(); tokenType != html.ErrorToken; tokenType = c.tokenizer.Next() {
+	for tokenType := c.tokenizer.Next(); tokenType != html.ErrorToken && budget.Step(); tokenType = c.tokenizer.Next() {
 		switch tokenType {
 		case html.TextToken:
 			if c.codeElement == 0 {
@@ -62,18 +70,25 @@ func convertDocument(document string, convertInner func(string) reading.Text) (t
 
 func (c *converter) addLink(link string) { c.addNote(reading.Text{Value: link}) }
 
-func (c *converter) addNested(document string) { c.addNote(c.convertInner(document)) }
+func (c *converter) addNested(document string) { c.addNote(c.convertInner(document, c.budget)) }
 
 func (c *converter) addNote(note reading.Text) {
-	if !c.isListed[note.Value] {
+	// linkBytes is the memory of a link in isListed and in the arrays that hold it.
+	const linkBytes = 160
+	if note.Value != "" && !c.isListed[note.Value] && c.budget.Hold(linkBytes) {
 		c.isListed[note.Value] = true
 		c.links = append(c.links, note)
 	}
 }
 
 func (c *converter) endCode() {
-	for _, text := range listCodeTexts(c.codeElement, c.code) {
-		c.addLink(text)
+	if c.codeElement == 0 {
+		return
+	}
+	for text := range iterateCodeTexts(c.codeElement, c.code) {
+		if c.addLink(strings.TrimSpace(backslash.Unescape(text))); !c.budget.Step() {
+			break
+		}
 	}
 	c.codeElement, c.code = 0, ""
 }
@@ -119,7 +134,7 @@ func (c *converter) writeBoundary(element atom.Atom, kind boundary) {
 	case boundaryScript:
 		if end := len(c.writer.text); element == atom.Sub && c.writer.isFootnoteMark(c.scriptStart) {
 			// The letters around the subscript of N₂O form no word.
-			c.writer.alternatives = append(c.writer.alternatives, reading.Alternative{Start: c.scriptStart, End: end, Text: " "})
+			c.writer.addAlternative(c.scriptStart, end, " ")
 		} else if c.writer.isFootnoteMark(c.scriptStart) {
 			c.writer.addOmission(c.scriptStart)
 		}
@@ -133,7 +148,7 @@ func (c *converter) writeBoundary(element atom.Atom, kind boundary) {
 func (c *converter) trackOmissions(element atom.Atom, step int) {
 	switch element {
 	case atom.Del, atom.S, atom.Strike, atom.Ins:
-		if starts := c.revisionStarts[element]; step > 0 {
+		if starts := c.revisionStarts[element]; step > 0 && (len(starts) < cap(starts) || c.budget.Hold(len(starts)*revisionStartBytes)) {
 			c.revisionStarts[element] = append(starts, len(c.writer.text))
 		} else if step < 0 && len(starts) > 0 {
 			c.writer.addOmission(starts[len(starts)-1])
@@ -152,7 +167,7 @@ func (c *converter) trackOmissions(element atom.Atom, step int) {
 
 // readAttributes adds the texts in the attributes of the current tag, and reports whether a style may set its element apart.
 func (c *converter) readAttributes(element atom.Atom) (isStyled bool) {
-	for hasMore := true; hasMore; {
+	for hasMore := true; hasMore && c.budget.Step(); {
 		var key, value []byte
 		key, value, hasMore = c.tokenizer.TagAttr()
 		c.addLink(readAttribute(element, key, value))

@@ -3,7 +3,7 @@ package htmltext
 
 import (
 	"bytes"
-	"net/url"
+	"encoding/hex"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -55,15 +55,41 @@ func Convert(document string) string {
 // without any deletion, insertion or ruby annotation. It also returns the distinct link targets, percent-decoded, and the texts in
 // attributes and comments. They are separate from text, where they would interrupt a phrase.
 func Read(document string) (text reading.Text, links []reading.Text) {
-	return convertDocument(document, convertNested)
+	budget := reading.NewBudget(reading.Account{}, len(document))
+	if text, links = ReadWithin(document, budget); budget.IsExhausted() {
+		return text.WithUnlisted(), append(links, reading.Text{}.WithUnlisted())
+	}
+	return text, links
 }
 
-// settingsPattern matches the comments in which Office stores its settings.
-var settingsPattern = regexp.MustCompile(`(?i)<xml>\s*<(w:WordDocument|o:OfficeDocumentSettings)|^(Start|End)Fragment\s*$`)
+// ReadWithin is Read that leaves out the alternatives and the links that exceed budget.
+func ReadWithin(document string, budget *reading.Budget) (text reading.Text, links []reading.Text) {
+	return convertDocument(document, budget, convertNested)
+}
+
+// settingsPattern matches the element in which Office stores its settings.
+var settingsPattern = regexp.MustCompile(`(?i)^<xml>\s*<(w:WordDocument|o:OfficeDocumentSettings)`)
+
+// isSettings reports whether comment holds the settings of Office, or delimits its clipboard.
+func isSettings(comment string) bool {
+	if trimmed := strings.TrimRight(comment, " \t\n\f\r"); strings.EqualFold(trimmed, "StartFragment") || strings.EqualFold(trimmed, "EndFragment") {
+		return true
+	}
+	for offset := 0; ; offset++ {
+		index := strings.IndexByte(comment[offset:], '<')
+		if index < 0 {
+			return false
+		}
+		offset += index
+		if rest := comment[offset:]; strings.EqualFold(rest[:min(len(rest), len("<xml>"))], "<xml>") && settingsPattern.MatchString(rest) {
+			return true
+		}
+	}
+}
 
 // trimComment returns the markup in a comment. Outlook displays that of a conditional one, and an XML parser that of a CDATA section.
 func trimComment(comment string) string {
-	if settingsPattern.MatchString(comment) {
+	if isSettings(comment) {
 		return ""
 	}
 	comment = strings.TrimPrefix(comment, "[CDATA[")
@@ -74,47 +100,60 @@ func trimComment(comment string) string {
 }
 
 // convertNested returns all text of a document inside another. Its own nested documents stay as they are written.
-func convertNested(document string) reading.Text {
+func convertNested(document string, budget *reading.Budget) reading.Text {
+	// tokenizerCost is the cost of starting a tokenizer.
+	const tokenizerCost = 512
 	if !strings.ContainsAny(document, "<&") {
-		return trimDocument(document)
+		return trimDocument(document, budget)
 	}
-	text, links := convertDocument(document, trimDocument)
+	if !budget.Spend(tokenizerCost) {
+		return reading.Text{}
+	}
+	text, links := convertDocument(document, budget, trimDocument)
 	return reading.Join(append([]reading.Text{text}, links...), "\n").TrimSpace()
 }
 
-func trimDocument(document string) reading.Text {
+func trimDocument(document string, _ *reading.Budget) reading.Text {
 	return reading.Text{Value: strings.TrimSpace(document)}
 }
 
 // readAttribute returns the text of an attribute, or "" if it has none.
 func readAttribute(element atom.Atom, key, value []byte) string {
 	switch name := atom.Lookup(key); {
-	case bytes.HasPrefix(bytes.TrimSpace(value), []byte("data:")) && bytes.Contains(value, []byte(";base64,")):
-		return ""
 	case name == atom.Href && (element == atom.A || element == atom.Area || element == 0), name == atom.Action:
 	case name == atom.Alt, name == atom.Title, name == atom.Placeholder, name == atom.Label, name == atom.Value && element == atom.Input:
 	default:
 		return ""
 	}
+	if value = bytes.TrimSpace(value); bytes.HasPrefix(value, []byte("data:")) && bytes.Contains(value, []byte(";base64,")) {
+		return ""
+	}
 	// A mail filter that rewrites links percent-encodes the original target. Package encoded finds any further encoding.
-	return escapesPattern.ReplaceAllStringFunc(strings.TrimSpace(string(value)), func(escapes string) string {
-		if decoded, err := url.PathUnescape(escapes); err == nil && utf8.ValidString(decoded) {
-			return decoded
-		}
-		return escapes
-	})
+	return decodePercentEscapes(value)
 }
 
-var escapesPattern = regexp.MustCompile(`(%[[:xdigit:]]{2})+`)
-
-// EstimateAlternativeMemory returns the bytes that Read may need for the alternatives of document.
-func EstimateAlternativeMemory(document []byte) (byteCount int) {
-	// Each run of text that directly follows a tag has at most two alternatives.
-	const runBytes = 64
-	for index := 1; index < len(document); index++ {
-		if document[index-1] == '>' && document[index] > ' ' && document[index] != '<' {
-			byteCount += runBytes
+// decodePercentEscapes decodes each run of escapes that gives UTF-8.
+func decodePercentEscapes(value []byte) string {
+	const escapeBytes = len("%00")
+	var decoded []byte
+	for {
+		index := bytes.IndexByte(value, '%')
+		if index < 0 {
+			return string(decoded) + string(value)
 		}
+		decoded, value = append(decoded, value[:index]...), value[index:]
+		start, length := len(decoded), 0
+		for ; length+escapeBytes <= len(value) && value[length] == '%'; length += escapeBytes {
+			extended, err := hex.AppendDecode(decoded, value[length+1:length+escapeBytes])
+			if err != nil {
+				break
+			}
+			decoded = extended
+		}
+		if length == 0 || !utf8.Valid(decoded[start:]) {
+			length = max(length, 1)
+			decoded = append(decoded[:start], value[:length]...)
+		}
+		value = value[length:]
 	}
-	return byteCount
 }

@@ -20,6 +20,7 @@ var footnoteMarkPattern = regexp.MustCompile(`^\s*(?:(?:[\[(]?(?:\d{1,3}|[*â€ â€
 type textWriter struct {
 	text         []byte
 	alternatives []reading.Alternative
+	budget       *reading.Budget
 	// followsLineEnd is true if the last separator holds a line end of the document's source.
 	followsLineEnd bool
 	// hasOptionalBreak is true if the next character may start a word.
@@ -27,8 +28,9 @@ type textWriter struct {
 }
 
 func (w *textWriter) writeText(text []byte) {
-	for _, character := range string(text) {
-		switch {
+	for len(text) > 0 {
+		character, length := utf8.DecodeRune(text)
+		switch text = text[length:]; {
 		case character == softHyphen:
 		case character == zeroWidthSpace: // It may separate two words, or only hint where one may break.
 			w.hasOptionalBreak = true
@@ -39,15 +41,28 @@ func (w *textWriter) writeText(text []byte) {
 			if w.hasOptionalBreak || w.followsLineEnd {
 				w.resolveBoundary(character)
 			}
-			w.text = utf8.AppendRune(w.text, character)
+			length = measurePlainRun(text)
+			w.text, text = append(utf8.AppendRune(w.text, character), text[:length]...), text[length:]
 		}
 	}
+}
+
+// measurePlainRun returns the length of the visible ASCII characters, and of the single spaces before those, at the start of text.
+func measurePlainRun(text []byte) (length int) {
+	for index, value := range text {
+		if value > ' ' && value < utf8.RuneSelf {
+			length = index + 1
+		} else if value != ' ' || index > length {
+			break
+		}
+	}
+	return length
 }
 
 func (w *textWriter) resolveBoundary(next rune) {
 	end := len(w.text)
 	if previous, _ := utf8.DecodeLastRune(w.text); w.hasOptionalBreak && reading.IsWordCharacter(previous) && reading.IsWordCharacter(next) {
-		w.alternatives = append(w.alternatives, reading.Alternative{Start: end, End: end, Text: " "})
+		w.addAlternative(end, end, " ")
 	}
 	// A search matches across a line break between two characters of scripts without spaces.
 	if w.followsLineEnd && end > 0 && fold.IsUnspaced(next) {
@@ -56,6 +71,12 @@ func (w *textWriter) resolveBoundary(next rune) {
 		}
 	}
 	w.hasOptionalBreak, w.followsLineEnd = false, false
+}
+
+func (w *textWriter) addAlternative(start, end int, text string) {
+	if w.budget.Hold(reading.AlternativeBytes) {
+		w.alternatives = append(w.alternatives, reading.Alternative{Start: start, End: end, Text: text})
+	}
 }
 
 func isSeparator(value byte) bool { return value == ' ' || value == '\n' }
@@ -76,17 +97,17 @@ func (w *textWriter) addOmission(start int) {
 	if start == len(w.text) {
 		return
 	}
-	w.alternatives = append(w.alternatives, reading.Alternative{Start: start, End: len(w.text)})
+	w.addAlternative(start, len(w.text), "")
 	// A separator at the end of the range may also stand for one after it.
 	if isSeparator(w.text[start]) || isSeparator(w.text[len(w.text)-1]) {
-		w.alternatives = append(w.alternatives, reading.Alternative{Start: start, End: len(w.text), Text: " "})
+		w.addAlternative(start, len(w.text), " ")
 	}
 }
 
 // isFootnoteMark reports whether the text from start on may be the mark of a footnote.
 func (w *textWriter) isFootnoteMark(start int) bool {
 	const maxMarkBytes = 32
-	return start < len(w.text) && len(w.text)-start <= maxMarkBytes && footnoteMarkPattern.Match(w.text[start:])
+	return start < len(w.text) && len(w.text)-start <= maxMarkBytes && !w.budget.IsExhausted() && footnoteMarkPattern.Match(w.text[start:])
 }
 
 func (w *textWriter) buildText() reading.Text {

@@ -234,11 +234,12 @@ func (f *PassageFinder) evaluatePredicates(text reading.Text) []truthValue {
 func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(string) []reading.Alternative) iter.Seq[reading.Text] {
 	return func(yield func(reading.Text) bool) {
 		stepBytes := WindowBytes
+		f.exceedsLimit = f.exceedsLimit || len(f.predicates) > 0 && hasUnlisted(text)
 		for start, end, isDone := 0, -1, false; !isDone && !f.exceedsLimit && slices.Contains(f.isFound, false); {
 			window := cutWindow(text, start, end, &stepBytes, findAlternatives)
 			end = start + len(window.Value)
 			f.alternativeCount += len(window.Alternatives)
-			f.exceedsLimit = len(window.Alternatives) > maxWindowAlternativeCount || f.alternativeCount > maxAlternativeCount ||
+			f.exceedsLimit = hasExcessAlternatives(window) || f.alternativeCount > maxAlternativeCount ||
 				!f.Guard.runWindow(len(window.Alternatives), func() {
 					if isDone = !yield(window) || end == len(text.Value); !isDone {
 						start += f.findOverlap(window, findExit(text, end)-start)
@@ -246,6 +247,14 @@ func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(st
 				})
 		}
 	}
+}
+
+func hasUnlisted(text reading.Text) bool {
+	return slices.ContainsFunc(text.Alternatives, reading.Alternative.IsUnlisted)
+}
+
+func hasExcessAlternatives(window reading.Text) bool {
+	return len(window.Alternatives) > maxWindowAlternativeCount || hasUnlisted(window)
 }
 
 // cutWindow returns the window from start that exceeds the previous one, which ended at previousEnd, by stepBytes or
@@ -258,7 +267,7 @@ func cutWindow(
 		if findAlternatives != nil {
 			window.Alternatives = mergeAlternatives(window.Alternatives, findAlternatives(window.Value))
 		}
-		if len(window.Alternatives) <= maxWindowAlternativeCount || *stepBytes <= max(minWindowBytes, overlapBytes) {
+		if !hasExcessAlternatives(window) || *stepBytes <= max(minWindowBytes, overlapBytes) {
 			return window
 		}
 	}

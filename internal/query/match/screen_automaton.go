@@ -1,6 +1,7 @@
 package match
 
 import (
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -89,6 +90,9 @@ func (a *automaton) scanReadings(text reading.Text) (found uint64) {
 		slices.SortStableFunc(alternatives, compareRanges)
 	}
 	for _, alternative := range alternatives {
+		if alternative.IsUnlisted() {
+			return math.MaxUint64
+		}
 		if !alternative.IsValid(len(text.Value)) {
 			continue
 		}

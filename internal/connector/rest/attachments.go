@@ -92,10 +92,8 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 			}
 			guard := match.NewGuard(ctx, r.extractor.Memory)
 			matchedNames[index] = r.reduceTexts(guard, &results[index], &readings[index], draft.owner.capabilities.MaxRowBytes)
-			if guard.Err() != nil && ctx.Err() != nil {
-				return httpsource.NewTimeoutError()
-			} else if guard.Err() != nil {
-				return guard.Err()
+			if err := getGuardError(ctx, guard); err != nil {
+				return err
 			}
 			byteCount := 0
 			for _, text := range results[index].Texts {

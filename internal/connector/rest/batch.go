@@ -8,7 +8,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -69,8 +71,11 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 	}
 	var builder record.Builder
 	var row source.Row
+	guard := match.NewGuard(ctx, extract.NewMemory(request.Memory))
 	for index, listedRow := range listed.entries {
-		drafts[index].fitTexts(request.Residual)
+		if drafts[index].fitTexts(guard, request.Residual); guard.Err() != nil {
+			return source.Cursor{}, getGuardError(ctx, guard)
+		}
 		if err := drafts[index].buildRecord(&builder, &row.Record); err != nil {
 			return source.Cursor{}, err
 		}

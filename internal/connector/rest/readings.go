@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -9,11 +10,13 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/encoded"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 // addEncodedReadings adds the possible matches of filter in the escapes, rewritten links and record syntax of the text fields so far.
 // Those of the attachments are added as each is read.
-func (d *rowDraft) addEncodedReadings(filter query.Filter) {
+func (d *rowDraft) addEncodedReadings(guard *match.Guard, filter query.Filter) {
 	for _, name := range filter.ListFields() {
 		if field, _ := d.owner.capabilities.Schema.Find(name); field.Type != query.Text || name == email.FieldAttachmentText {
 			continue
@@ -22,8 +25,16 @@ func (d *rowDraft) addEncodedReadings(filter query.Filter) {
 		for _, value := range d.listValues(name) {
 			texts = append(texts, reading.Text{Value: value})
 		}
-		d.readings.AddTexts(name, texts, encoded.FindAlternatives, filter)
+		d.readings.AddGuardedTexts(guard, name, texts, encoded.FindAlternatives, filter)
 	}
+}
+
+// getGuardError returns the error of guard, which belongs to ctx, as that of a request.
+func getGuardError(ctx context.Context, guard *match.Guard) error {
+	if guard.Err() != nil && ctx.Err() != nil {
+		return httpsource.NewTimeoutError()
+	}
+	return guard.Err()
 }
 
 // listValues returns the text of each value of the field called name.

@@ -61,7 +61,7 @@ func (c recordConnector) FetchRecord(ctx context.Context, id string, yield func(
 		return err
 	}
 	draft.id = id // The caller requires the id that it asked for.
-	draft.fitTexts(query.Filter{})
+	draft.fitTexts(nil, query.Filter{})
 	if err := draft.buildRecord(new(record.Builder), &row.Record); err != nil {
 		return err
 	}

@@ -157,12 +157,12 @@ func (d *rowDraft) countBytes() (byteCount int) {
 }
 
 // fitTexts shortens the text fields if the row exceeds max_row_bytes, which the engine would refuse. Every predicate
-// of residual keeps its value. Where that is impossible, the arrays are left out and noted.
-func (d *rowDraft) fitTexts(residual query.Filter) {
+// of residual keeps its value. Where that is impossible, the arrays are left out and noted. guard may be nil.
+func (d *rowDraft) fitTexts(guard *match.Guard, residual query.Filter) {
 	capabilities := &d.owner.capabilities
 	maxBytes := capabilities.MaxRowBytes - min(rowOverheadBytes, capabilities.MaxRowBytes/4)
-	d.addEncodedReadings(residual)
-	d.readings = d.readings.Reduce(residual, maxBytes/4)
+	d.addEncodedReadings(guard, residual)
+	d.readings = d.readings.Reduce(guard, residual, maxBytes/4)
 	if d.countBytes() > maxBytes {
 		d.releaseLargeMembers()
 	}
@@ -175,7 +175,7 @@ func (d *rowDraft) fitTexts(residual query.Filter) {
 		if field, _ := capabilities.Schema.Find(array.name); field.Type != query.Text {
 			return false
 		}
-		member := rowfit.Member{Name: array.name, IsText: true}
+		member := rowfit.Member{Name: array.name, IsText: true, Guard: guard}
 		for _, element := range array.elements {
 			member.Values = append(member.Values, gjson.Parse(element).String())
 		}

@@ -59,7 +59,10 @@ func (r *rowReader) completeRow(ctx context.Context, draft *rowDraft) error {
 	if err != nil {
 		return err
 	}
-	draft.fitTexts(r.residual)
+	guard := match.NewGuard(ctx, r.extractor.Memory)
+	if draft.fitTexts(guard, r.residual); guard.Err() != nil {
+		return getGuardError(ctx, guard)
+	}
 	return r.extractor.Memory.Reserve(draft.countBytes())
 }
 
@@ -74,10 +77,14 @@ func (c *connector) selectCandidates(ctx context.Context, request source.PageReq
 	matcher := match.Compile(request.Residual.AssumeValues(func(name string) bool { return !c.isListedField(name) }, true))
 	var builder record.Builder
 	var listedRow record.Record
+	guard := match.NewGuard(ctx, extract.NewMemory(request.Memory))
 	candidates := slices.DeleteFunc(slices.Clone(drafts), func(draft *rowDraft) bool {
-		draft.addEncodedReadings(request.Residual)
+		draft.addEncodedReadings(guard, request.Residual)
 		return draft.buildRecord(&builder, &listedRow) != nil || !matcher.Match(&listedRow)
 	})
+	if err := getGuardError(ctx, guard); err != nil {
+		return nil, err
+	}
 	for _, detail := range c.details {
 		if err := c.markLackingRows(ctx, detail, candidates, request.Memory); err != nil {
 			return nil, err

@@ -3,6 +3,7 @@
 package encoded
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -27,10 +28,13 @@ const (
 // FindAlternatives returns the alternatives of text, which may be any part of a longer one. They are sorted. Beyond a limit it returns
 // only the result of reading.Unlisted.
 func FindAlternatives(text string) []reading.Alternative {
+	return findWithinLimits(text, limits{alternativeCount: maxAlternativeCount, layerBytes: maxLayerBytes, stepCount: maxStepCount})
+}
+
+func findWithinLimits(text string, remaining limits) []reading.Alternative {
 	if !strings.Contains(text, "\n") {
 		text = strings.ReplaceAll(text, "\r", "\n") // These are the line ends of classic Mac OS.
 	}
-	remaining := limits{alternativeCount: maxAlternativeCount, layerBytes: maxLayerBytes, stepCount: maxStepCount}
 	alternatives := findAlternatives(text, 0, &remaining)
 	if remaining.isExceeded() {
 		return []reading.Alternative{reading.Unlisted()}
@@ -47,9 +51,9 @@ func isSeparator(text string) bool {
 	})
 }
 
-// NewText returns text with its alternatives.
+// NewText returns text with all its alternatives. It has no limit, so it does not suit untrusted text.
 func NewText(text string) reading.Text {
-	return reading.Text{Value: text, Alternatives: FindAlternatives(text)}
+	return reading.Text{Value: text, Alternatives: findWithinLimits(text, limits{math.MaxInt, math.MaxInt, math.MaxInt})}
 }
 
 // limits holds what remains for the layers of one text.

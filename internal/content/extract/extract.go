@@ -106,7 +106,7 @@ var errParallelMemory = errors.New("parallel extractions exceed MaxFileMemoryByt
 
 // New returns an Extractor that charges account, which may be nil.
 func New(account source.MemoryAccount) *Extractor {
-	return &Extractor{Memory: &Memory{account: account}, lock: semaphore.NewWeighted(lockUnitCount)}
+	return &Extractor{Memory: NewMemory(account), lock: semaphore.NewWeighted(lockUnitCount)}
 }
 
 // SetFileMemory sets MaxFileMemoryBytes to maxBytes, of which this node has availableBytes.

@@ -17,6 +17,9 @@ type Memory struct {
 	usedBytes, peakBytes int
 }
 
+// NewMemory returns a Memory that charges account, which may be nil.
+func NewMemory(account source.MemoryAccount) *Memory { return &Memory{account: account} }
+
 // Reserve accounts for byteCount more bytes, or returns the account's error.
 func (m *Memory) Reserve(byteCount int) error {
 	if err := m.chargeAccount(byteCount); err != nil {

@@ -107,6 +107,9 @@ type renderer struct {
 	hasMarkupTerm bool
 }
 
+// maxAlternativeCount bounds the memory of a renderer. A text with more has the result of reading.Unlisted.
+const maxAlternativeCount = 100_000
+
 func renderText(stored string) reading.Text {
 	r := renderer{stored: stored, hasBBCode: strings.Contains(stored, "[/")}
 	for index := 0; index < len(stored); index++ {
@@ -124,6 +127,9 @@ func renderText(stored string) reading.Text {
 			length = r.readWikiMarkup(index)
 		}
 		index += max(length-1, 0)
+		if len(r.alternatives)+len(r.wordAlternatives) > maxAlternativeCount {
+			r.alternatives, r.wordAlternatives = append(r.alternatives[:0], reading.Unlisted()), r.wordAlternatives[:0]
+		}
 	}
 	if r.copiedOffset > 0 {
 		r.copyUpTo(len(stored))

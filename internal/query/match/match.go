@@ -124,7 +124,7 @@ func (m *Matcher) startEvaluation(row *record.Record, readings Readings) *evalua
 	state.row.Members, readings = m.renderMarkup(row.Members, readings, &state.normalizer)
 	state.isExact = false
 	if len(readings) > 0 {
-		state.readings = newReadingState(readings)
+		state.readings = newReadingState(readings.limitAlternatives())
 	}
 	for index := range m.textFields {
 		if index == len(state.textStates) {

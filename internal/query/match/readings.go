@@ -100,10 +100,10 @@ func (r *Readings) Add(other Readings) {
 	}
 }
 
-// Reduce returns the readings of r that filter needs. If those exceed maxBytes, it returns their DropPassages.
-func (r Readings) Reduce(filter query.Filter, maxBytes int) (reduced Readings) {
+// Reduce returns the readings of r that filter needs. If those exceed maxBytes, it returns their DropPassages. guard may be nil.
+func (r Readings) Reduce(guard *Guard, filter query.Filter, maxBytes int) (reduced Readings) {
 	for field, readings := range r {
-		reduced.AddTexts(field, readings.Passages, nil, filter)
+		reduced.AddGuardedTexts(guard, field, readings.Passages, nil, filter)
 		if readings.Passages = nil; (readings.IsUnknown || readings.LacksAddress) && slices.Contains(filter.ListFields(), field) {
 			reduced.Add(Readings{field: readings})
 		}
@@ -122,6 +122,23 @@ func (r Readings) DropPassages() Readings {
 		dropped[field] = readings
 	}
 	return dropped
+}
+
+// limitAlternatives returns r, in which a field that has more alternatives than a lattice may have is unknown.
+func (r Readings) limitAlternatives() Readings {
+	limited := r
+	for field, readings := range r {
+		alternativeCount := 0
+		for _, passage := range readings.Passages {
+			alternativeCount += len(passage.Alternatives)
+		}
+		if alternativeCount > maxWindowAlternativeCount || slices.ContainsFunc(readings.Passages, hasUnlisted) {
+			readings.IsUnknown, readings.Passages = true, nil
+			limited = maps.Clone(limited)
+			limited[field] = readings
+		}
+	}
+	return limited
 }
 
 func (r *Readings) updateField(field string, update func(*FieldReadings)) {

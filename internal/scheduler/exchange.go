@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -37,19 +38,28 @@ func IsExpired(ctx context.Context) bool { return errors.Is(context.Cause(ctx), 
 // IsAbandoned reports whether the attempt of ctx was cancelled because its caller has left, which says nothing about the source.
 func IsAbandoned(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errAbandoned) }
 
-// exchange is one attempt of a read and its hedge, from sending to a result or the timeout. One goroutine at a time uses it.
+// exchange is one attempt of a read and its hedge, from sending to a result or the timeout. It has no goroutine: the request,
+// the timer or the cancellation that ends it also continues the read.
 type exchange struct {
 	*read
 	// ctx is the context of the requests. It does not end with the caller's, so that a probe can outlive the caller.
-	ctx     context.Context //nolint:containedctx // An exchange lives for one request.
-	cancel  context.CancelCauseFunc
-	results chan result
+	ctx    context.Context //nolint:containedctx // An exchange lives for one request.
+	cancel context.CancelCauseFunc
 
-	original, hedge *request
-	runningCount    int
+	// mutex guards the remaining fields, and those of the read that change, until the exchange has ended.
+	mutex        sync.Mutex
+	original     request
+	hedge        *request
+	runningCount int
 	// failure is the original's, while the hedge is still running.
 	failure result
 	plan    hedgePlan
+
+	// timer calls check at dueTime, which ends the current interval.
+	timer              *time.Timer
+	interval           time.Duration
+	dueTime            time.Time
+	stopWatchingCaller func() bool
 
 	// age is the sum of the intervals that have passed.
 	age, overdueDelay time.Duration
@@ -57,104 +67,142 @@ type exchange struct {
 	sourceSilence time.Duration
 	seen          replyLog
 	// silentProgress is the progress at the start of read.silence.
-	silentProgress     progress
-	isCounted, isProbe bool
+	silentProgress progress
+	// A probe goes on after its read has timed out, for the whole timeout, to learn whether the source is merely slow.
+	isProbe             bool
+	isCounted, hasEnded bool
 }
 
-// runExchange sends a request that the queue has admitted, and waits for its result.
-func (r *read) runExchange(ctx context.Context, admitted grant) result {
+// startExchange returns the exchange of a request that the queue has admitted. The caller runs its original.
+func (r *read) startExchange(admitted grant) *exchange {
 	p := r.policy
-	x := &exchange{read: r, results: make(chan result), plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
-	x.ctx, x.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-	x.original = x.startRequest(admitted, false)
+	x := &exchange{read: r, plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
+	x.ctx, x.cancel = context.WithCancelCause(context.WithoutCancel(r.callerContext))
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.addRequest(&x.original, admitted)
 	if x.plan.isEarly {
 		x.startHedge()
 	}
-	outcome, hasExpired := x.wait(ctx)
-	if hasExpired && x.silence < p.timeout {
-		x.isProbe = p.breaker.startProbe()
+	x.interval = x.getInterval()
+	x.dueTime = time.Now().Add(x.interval)
+	x.timer = time.AfterFunc(x.interval, x.check)
+	x.stopWatchingCaller = context.AfterFunc(r.callerContext, x.abandon)
+	return x
+}
+
+func (x *exchange) addRequest(added *request, admitted grant) {
+	added.read, added.grant, added.sendTime, added.lastSendTime = x.read, admitted, admitted.time, admitted.time
+	added.applyCancellation = func() {}
+	if x.policy.limits.MaxConcurrency > 0 {
+		added.ownSlot = make(chan struct{}, 1)
 	}
+	x.runningCount++
+}
+
+// runRequest sends sent. The first success ends the exchange, or else the failure of the original request.
+func (x *exchange) runRequest(sent *request) {
+	outcome := sent.run(x.ctx)
+	x.mutex.Lock()
+	if x.hasEnded {
+		x.mutex.Unlock()
+		outcome.release()
+		return
+	}
+	x.runningCount--
+	if outcome.err == nil {
+		x.evaluateHedge(outcome)
+		x.endAndUnlock(outcome)
+		return
+	}
+	if !outcome.isHedge {
+		x.failure = outcome
+	}
+	if x.runningCount > 0 && (x.failure.err == nil || IsTransient(x.failure.err)) {
+		x.mutex.Unlock()
+		return
+	}
+	x.measureSilence(x.interval - max(time.Until(x.dueTime), 0))
+	x.endAndUnlock(x.failure)
+}
+
+// abandon is called when the caller has left.
+func (x *exchange) abandon() {
+	x.mutex.Lock()
+	if x.hasEnded || x.isProbe {
+		x.mutex.Unlock()
+		return
+	}
+	x.endAndUnlock(result{err: x.callerContext.Err()})
+}
+
+// check accounts for an interval without a result.
+func (x *exchange) check() {
+	// Yielding puts this goroutine behind any reply that has arrived, and makes the lag include the run queue.
+	runtime.Gosched()
+	x.mutex.Lock()
+	if !x.hasEnded {
+		x.measureSilence(x.interval)
+		x.interval = 0
+		x.adoptOwnerSilence()
+	}
+	switch maxDuration := x.getMaxDuration(); {
+	case x.hasEnded:
+		x.mutex.Unlock()
+	case x.hasExpired():
+		x.expireAndUnlock()
+	case x.duration >= maxDuration:
+		x.endAndUnlock(result{err: source.Errorf(api.SourceTimeout, "the source did not finish one reply in %v, which is %d times source_timeout",
+			maxDuration, maxDuration/x.policy.timeout)})
+	default:
+		x.hedgeIfDue(time.Since(x.dueTime))
+		x.hedgeBeforeTimeout()
+		x.scheduleCheck()
+		x.mutex.Unlock()
+	}
+}
+
+func (x *exchange) scheduleCheck() {
+	x.interval = x.getInterval()
+	x.dueTime = time.Now().Add(x.interval)
+	x.timer.Reset(x.interval)
+}
+
+// expireAndUnlock fails the read with a timeout. If that is the short one, the exchange may go on as a probe.
+func (x *exchange) expireAndUnlock() {
+	outcome := result{err: source.Errorf(api.SourceTimeout, "the source was silent, or sent less than %d bytes/s, for %v",
+		minBytesPerSecond, x.silence.Round(time.Millisecond))}
+	if x.silence >= x.policy.timeout || !x.policy.breaker.startProbe() {
+		x.endAndUnlock(outcome)
+		return
+	}
+	x.isProbe = true
+	x.stopWatchingCaller()
+	x.scheduleCheck()
+	x.mutex.Unlock()
+	x.conclude(outcome)
+}
+
+// endAndUnlock cancels the requests that are still running, and continues the read with outcome.
+func (x *exchange) endAndUnlock(outcome result) {
+	x.hasEnded = true
+	x.timer.Stop()
+	x.stopWatchingCaller()
+	x.mutex.Unlock()
 	switch {
 	case x.isProbe:
-		go x.runProbe()
-	case ctx.Err() != nil:
+		outcome.release()
+		x.policy.finishProbe(time.Since(x.original.grant.time), outcome.err)
+		x.cancel(nil)
+		return
+	case x.callerContext.Err() != nil:
 		x.cancel(errAbandoned)
 	case hasCode(outcome.err, api.SourceTimeout):
 		x.cancel(errExpired)
 	default:
 		x.cancel(nil)
 	}
-	return outcome
-}
-
-func (x *exchange) startRequest(admitted grant, isHedge bool) *request {
-	started := &request{read: x.read, grant: admitted, isHedge: isHedge, sendTime: admitted.time, lastSendTime: admitted.time, applyCancellation: func() {}}
-	if x.policy.limits.MaxConcurrency > 0 {
-		started.ownSlot = make(chan struct{}, 1)
-	}
-	x.runningCount++
-	go func() {
-		outcome := started.run(x.ctx)
-		select {
-		case x.results <- outcome:
-		case <-x.ctx.Done():
-			outcome.release()
-		}
-	}()
-	return started
-}
-
-// runProbe gives a request the whole timeout after its caller has left, to learn whether the source is merely slow.
-func (x *exchange) runProbe() {
-	defer x.cancel(nil)
-	outcome, _ := x.wait(context.Background())
-	outcome.release()
-	x.policy.finishProbe(time.Since(x.original.grant.time), outcome.err)
-}
-
-// wait returns the first success, or else the failure of the original request.
-func (x *exchange) wait(ctx context.Context) (_ result, hasExpired bool) {
-	interval := x.getInterval()
-	dueTime := time.Now().Add(interval)
-	timer := time.NewTimer(interval)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return result{err: ctx.Err()}, false
-		case outcome := <-x.results:
-			x.runningCount--
-			if outcome.err == nil {
-				x.evaluateHedge(outcome)
-				return outcome, false
-			}
-			if !outcome.isHedge {
-				x.failure = outcome
-			}
-			if x.runningCount == 0 || x.failure.err != nil && !IsTransient(x.failure.err) {
-				x.measureSilence(interval - max(time.Until(dueTime), 0))
-				return x.failure, false
-			}
-		case <-timer.C:
-			// Yielding puts this goroutine behind any reply that has arrived, and makes the lag include the run queue.
-			runtime.Gosched()
-			x.measureSilence(interval)
-			x.adoptOwnerSilence(ctx)
-			if x.hasExpired() {
-				return result{err: source.Errorf(api.SourceTimeout, "the source was silent, or sent less than %d bytes/s, for %v",
-					minBytesPerSecond, x.silence.Round(time.Millisecond))}, true
-			}
-			if maxDuration := x.getMaxDuration(); x.duration >= maxDuration {
-				return result{err: source.Errorf(api.SourceTimeout, "the source did not finish one reply in %v, which is %d times source_timeout",
-					maxDuration, maxDuration/x.policy.timeout)}, false
-			}
-			x.hedgeIfDue(time.Since(dueTime))
-			x.hedgeBeforeTimeout()
-			interval = x.getInterval()
-			dueTime = time.Now().Add(interval)
-			timer.Reset(interval)
-		}
-	}
+	x.conclude(outcome)
 }
 
 // GetMaxPageWait returns how long a page waits for a source that is not silent.
@@ -219,11 +267,19 @@ func (x *exchange) measureSilence(interval time.Duration) {
 }
 
 // adoptOwnerSilence, at the timeout, deducts the time that the reply may have spent behind the replies to the source's owner.
-func (x *exchange) adoptOwnerSilence(ctx context.Context) {
+// It releases the mutex while it asks the owner.
+func (x *exchange) adoptOwnerSilence() {
 	if x.silence < x.policy.timeout || x.policy.Router == nil {
 		return
 	}
-	if silence, isKnown := x.policy.Router.FetchOwnerSilence(ctx, time.Since(x.original.grant.time)); isKnown {
+	ctx := x.callerContext
+	if x.isProbe {
+		ctx = context.Background()
+	}
+	x.mutex.Unlock()
+	silence, isKnown := x.policy.Router.FetchOwnerSilence(ctx, time.Since(x.original.grant.time))
+	x.mutex.Lock()
+	if isKnown && !x.hasEnded {
 		x.silence = min(x.silence, silence)
 		x.sourceSilence = min(x.sourceSilence, silence)
 	}

@@ -42,15 +42,16 @@ func GetForwardedCall(ctx context.Context) *Call {
 	return call
 }
 
-// forward returns ErrNotForwarded if p must schedule the read.
-func forward[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (value T, err error) {
-	if p.Router == nil || call.IsLocal || !p.Router.ShouldForward(call) {
-		return value, ErrNotForwarded
+// forward returns ErrNotForwarded if this node must schedule the read.
+func (r *read) forward() (value any, err error) {
+	p, ctx := r.policy, r.callerContext
+	if p.Router == nil || r.call.IsLocal || !p.Router.ShouldForward(r.call) {
+		return nil, ErrNotForwarded
 	}
-	callContext := context.WithValue(ctx, callKey{}, new(call))
+	callContext := context.WithValue(ctx, callKey{}, new(r.call))
 	for repeatCount := 0; ; repeatCount++ {
 		startTime := time.Now()
-		value, err = attempt(callContext)
+		value, err = r.task.Attempt(callContext)
 		repeat, isRepeat := errors.AsType[*RepeatError](err)
 		switch {
 		case err == nil:

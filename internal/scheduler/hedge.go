@@ -104,7 +104,9 @@ func (x *exchange) startHedge() (isSent bool) {
 	if isAdmitted {
 		p.metrics.hedges.Inc()
 		x.hasHedged = true
-		x.hedge = x.startRequest(admitted, true)
+		x.hedge = &request{isHedge: true}
+		x.addRequest(x.hedge, admitted)
+		go x.runRequest(x.hedge)
 	}
 	return isAdmitted
 }

@@ -62,29 +62,46 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 	}
 }
 
-// Execute calls attempt until one call succeeds or the policy gives up.
-//
-// The context of attempt has a source.Monitor and no deadline, and attempt must return promptly once it is done. Attempts
-// run on goroutines of their own and may outlive Execute, so each must write only to state of its own. If T has a method
-// Release, Execute calls it on each successful result that it does not return.
-//
-// The error is ctx.Err() if ctx ended the call. Otherwise it is a *source.Error, or an error of another type
-// that attempt returned, which is never retried.
+// Task is a read and the receiver of its result.
+type Task interface {
+	// Attempt sends the read once. Its context has a source.Monitor and no deadline, and it must return promptly once that is
+	// done. Attempts may run concurrently and may outlive Complete, so each must write only to state of its own. If its value
+	// has a method Release, that is called on each successful result that Complete does not receive.
+	Attempt(ctx context.Context) (any, error)
+	// Complete is called once, mostly on the goroutine of the last attempt. err is ctx.Err() if the context of Start ended the
+	// read. Otherwise it is a *source.Error, or an error of another type that Attempt returned, which is never retried.
+	Complete(value any, err error)
+}
+
+// Start attempts task until one attempt succeeds or the policy gives up. It returns at once, and a read in flight has no
+// goroutine but that of its attempt.
+func (p *Policy) Start(ctx context.Context, call Call, task Task) {
+	go (&read{policy: p, call: call, task: task, callerContext: ctx}).run()
+}
+
+// Execute is Start for a caller that waits for the result. attempt is Task.Attempt.
 func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
-	value, err := forward(ctx, p, call, attempt)
-	if !errors.Is(err, ErrNotForwarded) {
-		return value, err
+	task := &blockingTask[T]{attempt: attempt, done: make(chan struct{}, 1)}
+	if x := (&read{policy: p, call: call, task: task, callerContext: ctx}).begin(); x != nil {
+		go x.runRequest(&x.original)
 	}
-	pending := &read{policy: p, call: call, attempt: func(ctx context.Context) (any, error) { return attempt(ctx) }}
-	outcome := pending.run(ctx)
-	if failure, isFailure := errors.AsType[*source.Error](outcome.err); isFailure {
-		p.RecordFailure(failure.Code)
-		if p.Router != nil && !call.IsLocal {
-			return value, p.Router.AttributeFailure(ctx, failure)
-		}
-	}
-	value, _ = outcome.value.(T)
-	return value, outcome.err
+	<-task.done
+	return task.value, task.err
+}
+
+type blockingTask[T any] struct {
+	attempt func(context.Context) (T, error)
+	done    chan struct{}
+	value   T
+	err     error
+}
+
+func (t *blockingTask[T]) Attempt(ctx context.Context) (any, error) { return t.attempt(ctx) }
+
+func (t *blockingTask[T]) Complete(value any, err error) {
+	t.value, _ = value.(T)
+	t.err = err
+	t.done <- struct{}{}
 }
 
 // Acquire waits until the queue admits one request that another node sends. The caller calls release once, when that

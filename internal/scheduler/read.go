@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -21,12 +22,13 @@ const (
 	firstRetryDelay = 18 * time.Millisecond
 )
 
-// read is one call of Execute.
+// read is one call of Start or Execute.
 type read struct {
-	policy    *Policy
-	call      Call
-	attempt   func(context.Context) (any, error)
-	offerTime time.Time
+	policy        *Policy
+	call          Call
+	task          Task
+	callerContext context.Context //nolint:containedctx // A read continues on whichever goroutine ends its exchange.
+	offerTime     time.Time
 
 	retryCount int
 	// hasFinalHedge is true after the hedge of hedgeBeforeTimeout.
@@ -56,37 +58,67 @@ func (r result) release() {
 	}
 }
 
-// run sends the read until it succeeds or fails for good.
-func (r *read) run(ctx context.Context) result {
+// run sends the first request of the read on the calling goroutine.
+func (r *read) run() {
+	if x := r.begin(); x != nil {
+		x.runRequest(&x.original)
+	}
+}
+
+// begin returns the first exchange of the read, or nil if the read is complete without one.
+func (r *read) begin() *exchange {
+	if value, err := r.forward(); !errors.Is(err, ErrNotForwarded) {
+		r.task.Complete(value, err)
+		return nil
+	}
 	r.offerTime = time.Now()
 	r.deliveryCount = r.policy.breaker.getReplyLog().deliveryCount
 	r.policy.retryBudget.deposit()
 	if r.call.expectsLargeReply() || r.call.ExpectedBytes >= network.InitialWindowBytes {
-		ctx = network.MarkBulk(ctx)
+		r.callerContext = network.MarkBulk(r.callerContext)
 	}
-	for {
-		admitted, err := r.policy.queue.acquire(ctx, &r.call, r.offerTime)
-		if err != nil {
-			return result{err: err}
-		}
-		outcome := r.runExchange(ctx, admitted)
-		if outcome.err == nil {
-			return outcome
-		}
-		delay, shouldRetry := r.planRetry(outcome.err)
-		err = sleep.For(ctx, delay)
-		if err != nil {
-			return result{err: err}
-		}
-		if !shouldRetry {
-			return outcome
-		}
-		r.silence += delay
-		if failure, isFailure := errors.AsType[*source.Error](outcome.err); isFailure && source.IsGatewayOverload(failure.Code, failure.Detail) {
-			r.silence = 0 // The attempt waited for the gateway's memory, not for the source.
-		}
-		r.policy.metrics.retries.Inc()
+	return r.admit()
+}
+
+// admit waits in the queue. It returns nil if that has failed the read.
+func (r *read) admit() *exchange {
+	admitted, err := r.policy.queue.acquire(r.callerContext, &r.call, r.offerTime)
+	if err != nil {
+		r.fail(err)
+		return nil
 	}
+	return r.startExchange(admitted)
+}
+
+// conclude takes the outcome of an exchange, and sends the read again unless that is final.
+func (r *read) conclude(outcome result) {
+	if outcome.err == nil {
+		r.task.Complete(outcome.value, nil)
+		return
+	}
+	delay, shouldRetry := r.planRetry(outcome.err)
+	if err := sleep.For(r.callerContext, delay); err != nil || !shouldRetry {
+		r.fail(cmp.Or(err, outcome.err))
+		return
+	}
+	r.silence += delay
+	if failure, isFailure := errors.AsType[*source.Error](outcome.err); isFailure && source.IsGatewayOverload(failure.Code, failure.Detail) {
+		r.silence = 0 // The attempt waited for the gateway's memory, not for the source.
+	}
+	r.policy.metrics.retries.Inc()
+	if x := r.admit(); x != nil {
+		x.runRequest(&x.original)
+	}
+}
+
+func (r *read) fail(err error) {
+	if failure, isFailure := errors.AsType[*source.Error](err); isFailure {
+		r.policy.RecordFailure(failure.Code)
+		if r.policy.Router != nil && !r.call.IsLocal {
+			err = r.policy.Router.AttributeFailure(r.callerContext, failure)
+		}
+	}
+	r.task.Complete(nil, err)
 }
 
 // planRetry returns the delay before the next attempt, or false if err is final. A pause that the source asked for is no part of

@@ -112,7 +112,7 @@ func (r *request) callAttempt(ctx context.Context) (value any, err error) {
 	defer p.metrics.inFlight.Dec()
 	ctx, stop := r.delayCancellation(ctx)
 	defer stop()
-	return r.read.attempt(ctx)
+	return r.read.task.Attempt(ctx)
 }
 
 // updateQueuedCount begins or ends a wait for the request rate.

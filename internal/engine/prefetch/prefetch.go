@@ -66,7 +66,9 @@ type Prefetcher struct {
 	usage *limiter.Usage
 
 	// mutex guards the fields below and the queues of the workers.
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// updated signals the end of a step of the worker that the merge waits for.
+	updated      sync.Cond
 	requestCount int
 	// consumedBytes is the memory of batches that the merge has replaced.
 	consumedBytes int64
@@ -89,10 +91,12 @@ func New(ctx context.Context, options Options) *Prefetcher {
 	if options.IsExport {
 		siteOptions.Linger = exportLinger
 	}
-	return &Prefetcher{
+	created := &Prefetcher{
 		options: options, ctx: ctx, cancel: cancel, dispatcher: site.NewDispatcher(ctx, siteOptions),
 		workers: make([]*worker, options.SourceCount),
 	}
+	created.updated.L = &created.mutex
+	return created
 }
 
 // AddDemand implements iterator.BatchReader. The first demands are held back until ReadBatch, and then admitted together.
@@ -108,9 +112,14 @@ func (p *Prefetcher) AddDemand(index int, demand iterator.Demand) {
 		p.demanded = append(p.demanded, current)
 	}
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	current.demands = append(current.demands, demand)
-	current.start()
+	hasStep := current.claimStep()
+	p.mutex.Unlock()
+	if hasStep && current.remote != nil {
+		go current.run()
+	} else if hasStep {
+		current.run()
+	}
 }
 
 // FlushDemands implements iterator.BatchReader.

@@ -22,19 +22,30 @@ const maxQueuedBatches = 1024
 // errShed aborts a speculative reply for which there is no memory. The request is sent again when it is needed.
 var errShed = errors.New("speculation was shed")
 
-// worker runs the stream of one source. It has a goroutine only while it has a request to send.
+// batchSource is a stream.Poller or a site.Reader.
+type batchSource interface {
+	CountMissingRows(demand iterator.Demand) int64
+	EstimateNextRows(demand iterator.Demand) int64
+}
+
+// worker runs the stream of one source. It has no goroutine: the one that completes a request continues the stream.
 type worker struct {
-	prefetcher  *Prefetcher
+	prefetcher *Prefetcher
+	// ctx attributes the work to this source in the page's profile.
+	ctx         context.Context //nolint:containedctx // A worker lives for one request, and continues on several goroutines.
 	index       int
 	policy      *scheduler.Policy
 	footprint   Footprint
 	hasTimedOut bool
 	maxPageSize int
-	stream      site.BatchSource
-	// remote is stream if the source is behind a gateway, and otherwise nil.
+	// stream is remote if the source is behind a gateway, and otherwise local.
+	stream batchSource
+	local  *stream.Poller
 	remote *site.Reader
-	// needed is closed when the merge first waits for this source. updated signals a change of the fields below.
-	needed, updated chan struct{}
+	// needed is closed when the merge first waits for this source.
+	needed chan struct{}
+	// stepDemand belongs to the step in progress.
+	stepDemand iterator.Demand
 
 	// Prefetcher.mutex guards the remaining fields.
 	demands []iterator.Demand
@@ -65,7 +76,10 @@ type worker struct {
 }
 
 func newWorker(prefetcher *Prefetcher, index int) *worker {
-	created := &worker{prefetcher: prefetcher, index: index, needed: make(chan struct{}), updated: make(chan struct{}, 1)}
+	created := &worker{prefetcher: prefetcher, index: index, needed: make(chan struct{}), ctx: prefetcher.ctx}
+	if names := prefetcher.options.SourceNames; names != nil {
+		created.ctx = profile.WithSource(prefetcher.ctx, names[index])
+	}
 	opened, err := prefetcher.options.OpenSource(index)
 	if err != nil {
 		created.failure = err
@@ -82,24 +96,30 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 	case site.FindMember(opened.Definition.Connector) != nil:
 		created.remote = prefetcher.dispatcher.NewReader(site.ReaderOptions{
 			Definition: opened.Definition, Start: opened.Start, Account: created, Policy: opened.Policy, HasTimedOut: opened.HasTimedOut,
-			Profile: profile.FromContext(created.newSourceContext()),
+			Profile: profile.FromContext(created.ctx),
 		})
 		created.stream = created.remote
 	default:
-		created.stream, created.failure = stream.NewReader(opened.Definition, created, opened.Start)
+		created.local, created.failure = stream.NewPoller(opened.Definition, created, created, opened.Start)
+		created.stream = created.local
 	}
 	return created
 }
 
 // start runs the stream if it has a step to take. The caller holds the mutex.
 func (w *worker) start() {
+	if w.claimStep() {
+		go w.run()
+	}
+}
+
+// claimStep reports whether the caller must call run. The caller holds the mutex.
+func (w *worker) claimStep() bool {
 	if w.isRunning {
-		return
+		return false
 	}
-	if demand, hasStep := w.beginStep(); hasStep {
-		w.isRunning = true
-		go w.run(demand)
-	}
+	w.stepDemand, w.isRunning = w.beginStep()
+	return w.isRunning
 }
 
 // selectDemand returns the demand of the next step.
@@ -168,53 +188,58 @@ func (w *worker) selectClass(step cost) scheduler.Class {
 
 func (w *worker) isNeeded() bool { return w.isWaitedFor && len(w.batches) == 0 }
 
-func (w *worker) run(demand iterator.Demand) {
-	for hasStep := true; hasStep; {
-		batch, err := w.readBatch(demand)
-		w.prefetcher.mutex.Lock()
-		w.prefetcher.usage.Free(w.creditBytes + requestOverheadBytes)
-		w.stepBytes = 0
-		w.creditBytes = 0
-		if batch != nil {
-			w.batches = append(w.batches, batch)
-			w.lastBatch = cost{rowCount: int64(batch.RowCount), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
-			w.finished = w.finished.add(w.lastBatch)
-			if batch.IsMatchlessRoundTrip() {
-				w.matchlessReplies++
-			}
-		} else if err != nil && !errors.Is(err, errShed) {
-			w.failure = err
+// run takes steps until one lacks a reply, or none is left. Only for a source behind a gateway does it wait.
+func (w *worker) run() {
+	for {
+		batch, err := w.readBatch()
+		if err == stream.ErrPending { //nolint:errorlint // Poll does not wrap it.
+			return
 		}
-		hasStep = err == nil || w.isNeeded()
-		if hasStep {
-			demand, hasStep = w.beginStep()
-		}
-		w.isRunning = hasStep
-		w.prefetcher.mutex.Unlock()
-		select {
-		case w.updated <- struct{}{}:
-		default:
+		if hasStep := w.finishStep(batch, err); !hasStep {
+			return
 		}
 	}
 }
 
-// newSourceContext returns the context whose work the page's profile records for this source.
-func (w *worker) newSourceContext() context.Context {
-	if names := w.prefetcher.options.SourceNames; names != nil {
-		return profile.WithSource(w.prefetcher.ctx, names[w.index])
-	}
-	return w.prefetcher.ctx
-}
+// Wake implements stream.Waker.
+func (w *worker) Wake() { w.run() }
 
-func (w *worker) readBatch(demand iterator.Demand) (batch *iterator.Batch, err error) {
-	defer stream.RecoverPanic(&err)
-	ctx := w.newSourceContext()
-	batch, err = w.stream.Next(ctx, demand)
+// finishStep queues the result of a step, and begins the next.
+func (w *worker) finishStep(batch *iterator.Batch, err error) (hasStep bool) {
+	w.prefetcher.mutex.Lock()
+	defer w.prefetcher.mutex.Unlock()
+	w.prefetcher.usage.Free(w.creditBytes + requestOverheadBytes)
+	w.stepBytes = 0
+	w.creditBytes = 0
 	if batch != nil {
-		profile.FromContext(ctx).AddRows(batch.RowCount)
+		w.batches = append(w.batches, batch)
+		w.lastBatch = cost{rowCount: int64(batch.RowCount), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
+		w.finished = w.finished.add(w.lastBatch)
+		if batch.IsMatchlessRoundTrip() {
+			w.matchlessReplies++
+		}
+	} else if err != nil && !errors.Is(err, errShed) {
+		w.failure = err
+	}
+	if w.isWaitedFor {
+		w.prefetcher.updated.Signal()
+	}
+	w.isRunning = false
+	return (err == nil || w.isNeeded()) && w.claimStep()
+}
+
+func (w *worker) readBatch() (batch *iterator.Batch, err error) {
+	defer stream.RecoverPanic(&err)
+	if w.remote != nil {
+		batch, err = w.remote.Next(w.ctx, w.stepDemand)
+	} else {
+		batch, err = w.local.Poll(w.ctx, w.stepDemand)
+	}
+	if batch != nil {
+		profile.FromContext(w.ctx).AddRows(batch.RowCount)
 		w.footprint.RowSize.addBatch(batch)
-	} else if failure, ok := errors.AsType[*source.Error](err); ok && !errors.As(err, new(executeError)) {
-		w.policy.RecordFailure(failure.Code)
+	} else if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !errors.As(err, new(*stream.TransportError)) {
+		w.policy.RecordFailure(failure.Code) // The policy has counted the failures of requests.
 	}
 	return batch, err
 }
@@ -262,9 +287,7 @@ func (w *worker) waitForBatch() (*iterator.Batch, error) {
 	startTime := time.Now()
 	for w.start(); len(w.batches) == 0 && w.isRunning; w.start() {
 		w.flushIfNeeded()
-		prefetcher.mutex.Unlock()
-		<-w.updated // A running stream returns promptly once the context is done.
-		prefetcher.mutex.Lock()
+		prefetcher.updated.Wait() // A running stream returns promptly once the context is done.
 	}
 	w.isWaitedFor = false
 	w.waitDuration += time.Since(startTime)
@@ -308,31 +331,24 @@ func (w *worker) dropDeliveredFields() {
 	}
 }
 
-// executeError wraps a failure that the policy has already counted.
-type executeError struct{ error }
-
-func (e executeError) Unwrap() error { return e.error }
-
-// Execute implements stream.Transport.
-func (w *worker) Execute(ctx context.Context, request stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
+// Start implements stream.Starter.
+func (w *worker) Start(ctx context.Context, request stream.Request, task scheduler.Task) {
 	prefetcher := w.prefetcher
 	prefetcher.mutex.Lock()
 	prefetcher.requestCount++
 	class := w.class
 	isFollowUp := w.finished.rowCount > 0
 	prefetcher.mutex.Unlock()
-	reply, err := scheduler.Execute(ctx, w.policy, scheduler.Call{
+	w.policy.Start(ctx, scheduler.Call{
 		Caller: prefetcher.options.CallerID, Class: class, IsFollowUp: isFollowUp, Needed: w.needed,
 		Sequence: request.Sequence, ExpectedBytes: request.RowCount * int(w.footprint.RowSize.GetBytes()),
 		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.hasTimedOut,
 		Slack: max(prefetcher.slowestLatency-w.policy.GetLatency(), 0),
-	}, attempt)
-	if err != nil {
-		return nil, executeError{err}
-	}
-	w.footprint.RowSize.raiseGuess(reply.MeanRowBytes)
-	return reply, nil
+	}, task)
 }
+
+// RecordReply implements stream.Starter.
+func (w *worker) RecordReply(reply *stream.Reply) { w.footprint.RowSize.raiseGuess(reply.MeanRowBytes) }
 
 // CountRequest implements site.Account.
 func (w *worker) CountRequest() {
@@ -341,7 +357,7 @@ func (w *worker) CountRequest() {
 	w.prefetcher.requestCount++
 }
 
-// Reserve implements stream.Transport.
+// Reserve implements stream.Account.
 func (w *worker) Reserve(byteCount int) error {
 	limiter.WaitForCollector(byteCount)
 	w.prefetcher.mutex.Lock()
@@ -357,12 +373,12 @@ func (w *worker) Reserve(byteCount int) error {
 	return errShed
 }
 
-// Release implements stream.Transport.
+// Release implements stream.Account.
 func (w *worker) Release(byteCount int) {
 	w.prefetcher.usage.Free(int64(byteCount))
 }
 
-// LimitRetainedBytes implements stream.Transport.
+// LimitRetainedBytes implements stream.Account.
 func (w *worker) LimitRetainedBytes(byteCount int) int {
 	w.prefetcher.mutex.Lock()
 	defer w.prefetcher.mutex.Unlock()

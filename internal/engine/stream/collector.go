@@ -59,7 +59,7 @@ type collector struct {
 
 // Reserve implements source.MemoryAccount.
 func (c *collector) Reserve(byteCount int) error {
-	err := c.reply.transport.Reserve(byteCount)
+	err := c.reply.account.Reserve(byteCount)
 	if err == nil {
 		c.bufferedBytes.Add(int64(byteCount))
 	}
@@ -72,12 +72,12 @@ func (d *Definition) GetMaxRetainedBytes() int {
 }
 
 // collectReply runs one attempt of read. A Reply keeps its byteCount reserved until its batch is released.
-func (d *Definition) collectReply(ctx context.Context, transport Transport, read *iterator.Read) (_ *Reply, err error) {
+func (d *Definition) collectReply(ctx context.Context, account Account, read *iterator.Read) (_ *Reply, err error) {
 	defer RecoverPanic(&err)
 	c := &collector{
 		definition: d, read: read, matcher: d.GetMatcher(),
-		reply:            Reply{Reply: iterator.Reply{Limit: read.Limit}, transport: transport},
-		maxRetainedBytes: transport.LimitRetainedBytes(d.GetMaxRetainedBytes()),
+		reply:            Reply{Reply: iterator.Reply{Limit: read.Limit}, account: account},
+		maxRetainedBytes: account.LimitRetainedBytes(d.GetMaxRetainedBytes()),
 	}
 	if err = c.fetchRows(ctx); err == nil {
 		err = c.reserve()
@@ -86,7 +86,7 @@ func (d *Definition) collectReply(ctx context.Context, transport Transport, read
 		err = c.splitText()
 	}
 	if err != nil {
-		transport.Release(c.reservedBytes)
+		account.Release(c.reservedBytes)
 		return nil, err
 	}
 	c.reply.MeanRowBytes = c.scannedBytes / max(len(c.reply.Rows), 1)
@@ -104,7 +104,7 @@ func (c *collector) fetchRows(ctx context.Context) (err error) {
 	}
 	c.reply.NextCursor, err = c.definition.Connector.FetchPage(ctx, request, c.addRow)
 	if bufferedBytes := c.bufferedBytes.Load(); bufferedBytes > 0 {
-		c.reply.transport.Release(int(bufferedBytes))
+		c.reply.account.Release(int(bufferedBytes))
 	}
 	if err != nil || pin == nil {
 		return err
@@ -262,7 +262,7 @@ func (c *collector) reserveStep() error {
 }
 
 func (c *collector) reserve() error {
-	if err := c.reply.transport.Reserve(c.reply.byteCount - c.reservedBytes); err != nil {
+	if err := c.reply.account.Reserve(c.reply.byteCount - c.reservedBytes); err != nil {
 		return err
 	}
 	c.reservedBytes = c.reply.byteCount

@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -26,10 +27,8 @@ type Request struct {
 // Attempt sends a request once.
 type Attempt func(context.Context) (*Reply, error)
 
-// Transport decides when requests are sent and accounts for memory. It is safe for concurrent use.
-type Transport interface {
-	// Execute runs attempt once or more, possibly concurrently, and returns the result of one run. It releases the others.
-	Execute(ctx context.Context, request Request, attempt Attempt) (*Reply, error)
+// Account holds the memory of a stream's replies. It is safe for concurrent use.
+type Account interface {
 	// Reserve accounts for byteCount more bytes. An error aborts the attempt and is returned by Reader.Next.
 	Reserve(byteCount int) error
 	// Release returns bytes that Reserve accounted for.
@@ -38,20 +37,36 @@ type Transport interface {
 	LimitRetainedBytes(byteCount int) int
 }
 
+// Transport decides when the requests of a Reader are sent.
+type Transport interface {
+	Account
+	// Execute runs attempt once or more, possibly concurrently, and returns the result of one run. It releases the others.
+	Execute(ctx context.Context, request Request, attempt Attempt) (*Reply, error)
+}
+
+// Starter decides when the requests of a Poller are sent.
+type Starter interface {
+	Account
+	// Start is Transport.Execute with a callback. The values of task are of type *Reply. It must not wait for the reply.
+	Start(ctx context.Context, request Request, task scheduler.Task)
+	// RecordReply is called with the reply to each request.
+	RecordReply(reply *Reply)
+}
+
 // Reply is an iterator.Reply whose memory is reserved.
 type Reply struct {
 	iterator.Reply
 	// MeanRowBytes includes the rows that do not match.
 	MeanRowBytes int
 
-	transport Transport
+	account   Account
 	byteCount int
 	// isUnverified is source.PageRequest.IsUnverified.
 	isUnverified bool
 }
 
 // Release returns the memory of a reply that is not used, such as one that lost a hedge.
-func (r *Reply) Release() { r.transport.Release(r.byteCount) }
+func (r *Reply) Release() { r.account.Release(r.byteCount) }
 
 // RecoverPanic is deferred to turn a panic into *err, so that a reply that trips a parser fails one page and not
 // the node. The panic's value may hold row content, so only its type is reported.
@@ -61,36 +76,59 @@ func RecoverPanic(err *error) {
 	}
 }
 
-// Fetch sends read and validates the reply's cursor. A reply that is too large is asked for again with a smaller limit,
-// because rows are only used from a reply that was validated to its end. sequence is Request.Sequence.
-func (d *Definition) Fetch(ctx context.Context, transport Transport, read *iterator.Read, sequence int) (*Reply, error) {
-	for emptyCount := 0; ; {
-		attempted := read
-		request := Request{Sequence: sequence, RowCount: estimateRowCount(read)}
-		reply, err := transport.Execute(ctx, request, func(ctx context.Context) (*Reply, error) {
-			return d.collectReply(ctx, transport, attempted)
-		})
-		if oversized, ok := errors.AsType[*oversizedError](err); ok {
-			read = new(*read)
-			read.Limit = oversized.acceptedRowCount
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		// An empty reply is legal, but an offset then stays as it is. Only its persistence makes it a loop.
-		keepsOffset := d.CursorType == source.CursorOffset && reply.NextCursor.Valid && reply.NextCursor == read.Cursor
-		if keepsOffset && len(reply.Rows) == 0 && emptyCount < maxEmptyOffsetReplies {
-			emptyCount++
-			continue
-		}
-		if err := d.checkNextCursor(read, reply); err != nil {
-			reply.Release()
-			return nil, err
-		}
-		return reply, nil
-	}
+// fetch is the scheduler.Task of one request of a call.
+type fetch struct {
+	call *call
+	// read is that of the call, or a copy with a smaller limit.
+	read *iterator.Read
+	// emptyCount counts the empty replies before this request.
+	emptyCount int
 }
+
+func (f *fetch) send() {
+	c := f.call
+	c.poller.starter.Start(c.ctx, Request{Sequence: c.sequence, RowCount: estimateRowCount(f.read)}, f)
+}
+
+// Attempt implements scheduler.Task.
+func (f *fetch) Attempt(ctx context.Context) (any, error) {
+	poller := f.call.poller
+	return poller.collectReply(ctx, poller.starter, f.read)
+}
+
+// Complete implements scheduler.Task. It validates the reply's cursor. A reply that is too large is asked for again with a
+// smaller limit, because rows are only used from a reply that was validated to its end.
+func (f *fetch) Complete(value any, err error) {
+	if oversized, isOversized := errors.AsType[*oversizedError](err); isOversized {
+		repeat := &fetch{call: f.call, read: new(*f.read), emptyCount: f.emptyCount}
+		repeat.read.Limit = oversized.acceptedRowCount
+		repeat.send()
+		return
+	}
+	if err != nil {
+		f.call.finish(nil, &TransportError{err})
+		return
+	}
+	reply, definition := value.(*Reply), f.call.poller.Definition
+	f.call.poller.starter.RecordReply(reply)
+	// An empty reply is legal, but an offset then stays as it is. Only its persistence makes it a loop.
+	keepsOffset := definition.CursorType == source.CursorOffset && reply.NextCursor.Valid && reply.NextCursor == f.read.Cursor
+	if keepsOffset && len(reply.Rows) == 0 && f.emptyCount < maxEmptyOffsetReplies {
+		(&fetch{call: f.call, read: f.read, emptyCount: f.emptyCount + 1}).send()
+		return
+	}
+	if err := definition.checkNextCursor(f.read, reply); err != nil {
+		reply.Release()
+		f.call.finish(nil, err)
+		return
+	}
+	f.call.finish(reply, nil)
+}
+
+// TransportError wraps the error of a request, as opposed to one that the stream has found in a reply.
+type TransportError struct{ error }
+
+func (e *TransportError) Unwrap() error { return e.error }
 
 // estimateRowCount returns the expected rows of the reply to read. A range is sized to hold fewer than its limit.
 func estimateRowCount(read *iterator.Read) int {

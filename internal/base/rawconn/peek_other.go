@@ -2,7 +2,6 @@
 
 package rawconn
 
-import "net"
+const canPeek = false
 
-// PeekInput cannot inspect this system's sockets.
-func PeekInput(net.Conn) (hasInput, isKnown bool) { return false, false }
+func hasInput(uintptr) bool { return false }

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxCallBytes bounds one system call, during which the goroutine cannot be preempted.
@@ -82,16 +80,8 @@ func (c *connection) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-// hasInput implements PeekInput.
-func (c *connection) hasInput() bool {
-	var errno syscall.Errno
-	err := c.raw.Control(func(descriptor uintptr) {
-		var buffer byte
-		//nolint:gosec // The pointer is converted within the call's arguments, as package unsafe requires.
-		_, _, errno = syscall.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&buffer)), 1, syscall.MSG_PEEK, 0, 0)
-	})
-	return err != nil || errno != syscall.EAGAIN
-}
+// SyscallConn implements syscall.Conn without an allocation.
+func (c *connection) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
 
 // transfer waits until one system call has moved a prefix of buffer. Its errors are those of net.TCPConn.
 func (c *connection) transfer(d *direction, buffer []byte) (int, error) {

@@ -1,17 +1,14 @@
 package httppool
 
 import (
-	"bufio"
 	"errors"
 	"io"
-	"slices"
 	"time"
 )
 
 // responseBody ends the exchange when it is closed.
 type responseBody struct {
 	connection *connection
-	reader     *bufio.Reader
 	// content is never closed, because its Close would read a body of any length to the end.
 	content     io.Reader
 	isKeepAlive bool
@@ -53,13 +50,12 @@ func (b *responseBody) drain() {
 func (b *responseBody) finish() {
 	c := b.connection
 	c.detachContext()
-	isReusable := b.isKeepAlive && errors.Is(b.err, io.EOF) && b.reader.Buffered() == 0 && len(c.unreadPrefix) == 0
+	isReusable := b.isKeepAlive && errors.Is(b.err, io.EOF) && c.reader.Buffered() == 0
 	if errors.Is(b.err, io.EOF) {
-		surplus, _ := b.reader.Peek(b.reader.Buffered())
-		c.inspectSurplus(append(slices.Clip(surplus), c.unreadPrefix...))
+		surplus, _ := c.reader.Peek(c.reader.Buffered())
+		c.inspectSurplus(surplus)
 	}
-	b.reader.Reset(nil)
-	readerPool.Put(b.reader)
+	c.releaseReader()
 	if isReusable {
 		c.pool.release(c)
 	} else {

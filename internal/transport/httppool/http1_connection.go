@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"math"
 	"net"
 	"net/http"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/outlier"
 	"github.com/fedsearch/fedsearch/internal/base/rawconn"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
@@ -36,7 +36,10 @@ const (
 	readBufferSize = 8 << 10
 )
 
-var errHeaderTooLarge = errors.New("httppool: response header is too large")
+var (
+	errHeaderTooLarge = errors.New("httppool: response header is too large")
+	errNotQuiet       = errors.New("httppool: the server has closed an idle connection, or sent bytes on it")
+)
 
 var readerPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferSize) }}
 
@@ -48,11 +51,18 @@ type connection struct {
 	// mayBeStale is true once the server has had the opportunity to close the connection as idle.
 	mayBeStale bool
 
-	// prefix receives the first bytes of a response, so that no buffer is held while waiting for them.
-	prefix       [64]byte
-	unreadPrefix []byte
+	// exchanger writes request, and waits for its response without a buffer.
+	exchanger *rawconn.Exchanger
+	request   *Request
+	// recorder receives span, which covers the request from its write.
+	recorder *profile.Source
+	span     profile.Span
+	// reader is nil except from the first byte of a response to its end.
+	reader *bufio.Reader
 	// readLimit bounds the bytes of the response header.
 	readLimit int64
+	// surplus receives the first bytes that arrive while the connection is idle.
+	surplus [16]byte
 	// hasRepeatedResponse is true once the server has sent a successful response to no request.
 	hasRepeatedResponse bool
 
@@ -67,18 +77,26 @@ type connection struct {
 	prefixTime    time.Time
 
 	// isReceiving is true from the first byte of a response to the next request.
-	isReceiving   atomic.Bool
-	stopInterrupt func() bool
-	interrupted   chan struct{}
+	isReceiving atomic.Bool
+	// boundInterrupt is the method interrupt.
+	boundInterrupt func()
+	stopInterrupt  func() bool
+	interrupted    chan struct{}
 }
 
 func newConnection(pool *http1Pool, socket net.Conn) *connection {
-	return &connection{
-		pool:        pool,
-		socket:      socket,
-		dialTime:    time.Now(),
-		interrupted: make(chan struct{}, 1),
+	c := &connection{pool: pool, socket: socket, dialTime: time.Now(), interrupted: make(chan struct{}, 1)}
+	transport, _ := c.getTransport()
+	c.exchanger, c.boundInterrupt = rawconn.NewExchanger(transport, c.writeRequest), c.interrupt
+	return c
+}
+
+// getTransport returns the socket below TLS.
+func (c *connection) getTransport() (_ net.Conn, hasTLS bool) {
+	if secured, hasTLS := c.socket.(*tls.Conn); hasTLS {
+		return secured.NetConn(), true
 	}
+	return c.socket, false
 }
 
 func (c *connection) close() {
@@ -92,33 +110,40 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 		if err != nil {
 			return nil, err
 		}
-		if c.mayBeStale && !c.isQuiet() {
-			p.discard(c)
+		mayRetry, sendTime := c.mayBeStale && retryCount < maxStaleRetryCount, time.Now()
+		err = c.send(ctx, request, sendTime)
+		if errors.Is(err, errNotQuiet) {
 			continue
 		}
-		mayRetry := c.mayBeStale && retryCount < maxStaleRetryCount
 		retryCount++
-		isUnanswered := false
-		response, err := meterRequest(ctx, func() (*http.Response, error) {
-			sendTime := time.Now()
-			if err := c.send(ctx, request, sendTime); err != nil {
-				isUnanswered = true
-				return nil, err
-			}
-			response, err := c.readResponse()
-			if err == nil {
-				c.isEjected = p.ejector.recordOutcome(ctx, &c.score, sendTime, response)
-			}
-			return response, err
-		})
-		switch {
-		case mayRetry && err == nil && isIdleTimeout(response):
-			_ = response.Body.Close()
-		case !isUnanswered || !mayRetry && ctx.Err() == nil:
+		if err != nil && (mayRetry || ctx.Err() != nil) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		response, err := c.receive(ctx, sendTime)
+		if !mayRetry || err != nil || !isIdleTimeout(response) {
 			return response, err
 		}
+		_ = response.Body.Close()
 	}
 	return nil, ctx.Err()
+}
+
+// receive follows a successful send. On failure it discards the connection.
+func (c *connection) receive(ctx context.Context, sendTime time.Time) (*http.Response, error) {
+	span := c.takeSpan()
+	response, err := c.readResponse()
+	if err == nil {
+		c.isEjected = c.pool.ejector.recordOutcome(ctx, &c.score, sendTime, response)
+	}
+	return meterResponse(ctx, span, response, err)
+}
+
+func (c *connection) takeSpan() (span profile.Span) {
+	span, c.span, c.recorder, c.request = c.span, profile.Span{}, nil, nil
+	return span
 }
 
 // isIdleTimeout reports whether response only announces the end of an idle connection, which the request has crossed. That is 408, or
@@ -133,11 +158,7 @@ func isIdleTimeout(response *http.Response) bool {
 // isQuiet reports whether an idle connection can take a request: it is open, and the server has sent nothing since
 // the last response. It costs one system call that does not wait.
 func (c *connection) isQuiet() bool {
-	transport := c.socket
-	secured, hasTLS := transport.(*tls.Conn)
-	if hasTLS {
-		transport = secured.NetConn()
-	}
+	transport, hasTLS := c.getTransport()
 	hasInput, isKnown := rawconn.PeekInput(transport)
 	if isKnown && !hasInput && !hasTLS {
 		return true
@@ -147,14 +168,21 @@ func (c *connection) isQuiet() bool {
 		// The input may be a session ticket, which a read consumes without a result.
 		deadline = deadline.Add(time.Millisecond)
 	}
-	// With a deadline that has passed, TLS still returns the records that it has buffered.
-	_ = c.socket.SetReadDeadline(deadline)
-	length, err := c.socket.Read(c.prefix[:])
-	_ = c.socket.SetReadDeadline(time.Time{})
-	c.inspectSurplus(c.prefix[:length])
+	if !c.readsNothing(deadline) {
+		return false
+	}
 	// The deadline can pass before the read is tried, which leaves the input where it was.
 	hasInput, _ = rawconn.PeekInput(transport)
-	return length == 0 && errors.Is(err, os.ErrDeadlineExceeded) && !hasInput
+	return !hasInput
+}
+
+// readsNothing reports whether a read times out at deadline. After that has passed, TLS still returns the records that it has buffered.
+func (c *connection) readsNothing(deadline time.Time) bool {
+	_ = c.socket.SetReadDeadline(deadline)
+	length, err := c.socket.Read(c.surplus[:])
+	_ = c.socket.SetReadDeadline(time.Time{})
+	c.inspectSurplus(c.surplus[:length])
+	return length == 0 && errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // inspectSurplus is called with bytes that answer no request.
@@ -167,13 +195,13 @@ func (c *connection) inspectSurplus(surplus []byte) {
 
 // send writes request and waits for the first bytes of the response. On failure it disposes of the connection.
 func (c *connection) send(ctx context.Context, request *Request, sendTime time.Time) error {
-	c.pool.awaitTime.CompareAndSwap(0, sendTime.UnixNano())
+	c.request, c.recorder = request, profile.FromContext(ctx)
 	c.isReceiving.Store(false)
-	c.stopInterrupt = context.AfterFunc(ctx, c.interrupt)
-	err := c.writeRequest(request)
-	isIntact := err == nil
+	isIntact, err := c.writeAndWait(ctx, sendTime)
 	if isIntact {
-		err = c.readPrefix()
+		if err == nil {
+			err = c.readPrefix()
+		}
 		c.isReceiving.Store(err == nil)
 		if err == nil && ctx.Err() == nil {
 			c.pool.roundTrip.add(c.prefixTime.Sub(sendTime))
@@ -182,6 +210,7 @@ func (c *connection) send(ctx context.Context, request *Request, sendTime time.T
 		isIntact = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
 	c.detachContext()
+	defer c.takeSpan().End()
 	c.isEjected = isIntact && c.pool.ejector.recordOutcome(ctx, &c.score, sendTime, nil)
 	switch {
 	case !isIntact || !errors.Is(ctx.Err(), context.Canceled) || c.pool.drainCount.Load() >= maxDrainCount:
@@ -194,6 +223,24 @@ func (c *connection) send(ctx context.Context, request *Request, sendTime time.T
 		go c.drainResponse()
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// writeAndWait sends the request unless a connection that may be stale is not quiet.
+func (c *connection) writeAndWait(ctx context.Context, sendTime time.Time) (isSent bool, err error) {
+	if _, hasTLS := c.getTransport(); hasTLS && c.mayBeStale && !c.readsNothing(sendTime) {
+		return false, errNotQuiet
+	}
+	c.stopInterrupt = context.AfterFunc(ctx, c.boundInterrupt)
+	if isSent, err = c.exchanger.SendAndWait(); isSent || err != nil {
+		return isSent, err
+	}
+	c.detachContext()
+	if c.mayBeStale && !c.isQuiet() {
+		return false, errNotQuiet
+	}
+	c.stopInterrupt = context.AfterFunc(ctx, c.boundInterrupt)
+	err = c.writeRequest()
+	return err == nil, err
 }
 
 // interrupt fails the pending read or write without closing the socket.
@@ -215,24 +262,30 @@ func (c *connection) detachContext() {
 	c.stopInterrupt = nil
 }
 
+// readPrefix fills the reader with the first bytes of a response.
 func (c *connection) readPrefix() error {
-	length, err := io.ReadAtLeast(c.socket, c.prefix[:], 1)
-	c.unreadPrefix = c.prefix[:length]
-	c.receivedBytes = int64(length)
+	c.reader = readerPool.Get().(*bufio.Reader)
+	c.reader.Reset(c)
+	c.readLimit, c.receivedBytes = maxResponseHeaderBytes, 0
+	_, err := c.reader.Peek(1)
 	c.prefixTime = time.Now()
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.pool.awaitTime.Store(0)
 	}
+	if err != nil {
+		c.releaseReader()
+	}
 	return err
 }
 
-// Read returns the prefix and then the bytes of the socket.
+func (c *connection) releaseReader() {
+	c.reader.Reset(nil)
+	readerPool.Put(c.reader)
+	c.reader = nil
+}
+
+// Read counts the bytes of the socket.
 func (c *connection) Read(buffer []byte) (int, error) {
-	if len(c.unreadPrefix) > 0 {
-		length := copy(buffer, c.unreadPrefix)
-		c.unreadPrefix = c.unreadPrefix[length:]
-		return length, nil
-	}
 	if c.readLimit <= 0 {
 		return 0, errHeaderTooLarge
 	}
@@ -244,11 +297,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 // readResponse parses the header that starts with the prefix. On failure it discards the connection.
 func (c *connection) readResponse() (*http.Response, error) {
-	body := &responseBody{connection: c, reader: readerPool.Get().(*bufio.Reader)}
-	body.reader.Reset(c)
-	c.readLimit = maxResponseHeaderBytes
+	body := &responseBody{connection: c}
 	for {
-		response, err := http.ReadResponse(body.reader, nil)
+		response, err := http.ReadResponse(c.reader, nil)
 		if err != nil {
 			body.finish()
 			return nil, err

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 	// dials ahead of demand. Above the second, requests wait for a connection that their pool already has.
 	maxProcessWarmConnections = 10_000
 	maxProcessConnections     = 14_000
+	idleSampleSize            = 4
 	// distrustDuration is how long no connection is reused after the server has sent a response twice.
 	distrustDuration = 10 * time.Minute
 )
@@ -48,6 +51,7 @@ type http1Pool struct {
 	// fastWaiters does so for the large replies that wait for one of the busyFastCount connections in use.
 	waiters, fastWaiters                                      list.List
 	openCount, dialCount, busyFastCount, sizeLimit, warmCount int
+	sampleOffset                                              int
 	isWarm, isClosed                                          bool
 	// The peaks of the count of busy connections and waiters, in this demandWindow and the one before.
 	peakDemand, previousPeakDemand                      int
@@ -271,9 +275,10 @@ func (p *http1Pool) maintain(isWarm bool, warmCount int) bool {
 // closeIdle closes the count least recently used connections, and those that the server has closed. The mutex is held.
 func (p *http1Pool) closeIdle(count int) {
 	var closing []*connection
+	mayHaveEnded := p.sampleIdle()
 	p.idle = slices.DeleteFunc(p.idle, func(c *connection) bool {
 		count--
-		isEnded := count < 0 && !c.isQuiet()
+		isEnded := count < 0 && mayHaveEnded && !c.isQuiet()
 		if isEnded && time.Since(c.dialTime) < redialDelay {
 			p.redialTime = time.Now().Add(redialDelay)
 		}
@@ -288,6 +293,22 @@ func (p *http1Pool) closeIdle(count int) {
 		p.openCount++
 		p.remove(c)
 	}
+}
+
+// sampleIdle reports whether the server may have closed idle connections. A test of each costs a system call, and a server closes
+// either all or those that have been idle longest, so a large pool tests the next few in turn. The mutex is held.
+func (p *http1Pool) sampleIdle() (mayHaveEnded bool) {
+	if len(p.idle) <= idleSampleSize {
+		return true
+	}
+	p.sampleOffset++
+	for index := range idleSampleSize {
+		transport, _ := p.idle[(p.sampleOffset+index*len(p.idle)/idleSampleSize)%len(p.idle)].getTransport()
+		if hasInput, isKnown := rawconn.PeekInput(transport); hasInput || !isKnown {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *http1Pool) close() {

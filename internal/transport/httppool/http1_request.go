@@ -3,12 +3,18 @@ package httppool
 import (
 	"strconv"
 	"sync"
+	"time"
 )
 
 var writeBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// writeRequest sends request with one system call.
-func (c *connection) writeRequest(request *Request) error {
+// writeRequest sends c.request with one system call.
+func (c *connection) writeRequest() error {
+	if c.pool.awaitTime.Load() == 0 {
+		c.pool.awaitTime.CompareAndSwap(0, time.Now().UnixNano())
+	}
+	request := c.request
+	c.span = c.recorder.StartRequest()
 	pooled := writeBufferPool.Get().(*[]byte)
 	defer writeBufferPool.Put(pooled)
 	options := &c.pool.options

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
@@ -70,7 +71,9 @@ func (p *http2Pool) send(ctx context.Context, request *Request) (*http.Response,
 			return nil, err
 		}
 		s := &http2Stream{connection: c, ctx: ctx, isBulk: isBulk, updated: make(chan struct{}, 1)}
-		response, err := meterRequest(ctx, func() (*http.Response, error) { return s.send(request) })
+		span := profile.FromContext(ctx).StartRequest()
+		response, err := s.send(request)
+		response, err = meterResponse(ctx, span, response, err)
 		if s.id != 0 && p.ejector.recordOutcome(ctx, &c.score, s.sendTime, response) {
 			c.close()
 		}

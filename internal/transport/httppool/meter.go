@@ -30,16 +30,13 @@ type meteredBody struct {
 	span     profile.Span
 }
 
-// meterRequest calls send, which sends one request on a connection in hand.
-func meterRequest(ctx context.Context, send func() (*http.Response, error)) (*http.Response, error) {
-	recorder := profile.FromContext(ctx)
-	span := recorder.StartRequest()
-	response, err := send()
+// meterResponse takes the result of the request that span covers.
+func meterResponse(ctx context.Context, span profile.Span, response *http.Response, err error) (*http.Response, error) {
 	if err != nil {
 		span.End()
 		return nil, err
 	}
-	response.Body = &meteredBody{ReadCloser: response.Body, monitor: source.GetMonitor(ctx), recorder: recorder, span: span}
+	response.Body = &meteredBody{ReadCloser: response.Body, monitor: source.GetMonitor(ctx), recorder: profile.FromContext(ctx), span: span}
 	return response, nil
 }
 

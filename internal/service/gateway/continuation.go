@@ -30,7 +30,9 @@ func (s *siteStream) openContinuation(
 	case isWrapped:
 		method, exists = findMethod(connector, planned, s.wrapping.Class)
 	case pinned != 0 && planned.Order == source.OrderSource:
-		method, exists = findMethod(connector, planned, iterator.Class(pinned&classMask))
+		if method, exists = findMethod(connector, planned, iterator.Class(pinned&classMask)); !exists && s.upstream.isGateway() {
+			method, exists = s.selectMethod(connector), true // The nested gateway checks the method.
+		}
 	default:
 		method = s.selectMethod(connector)
 	}
@@ -82,7 +84,7 @@ func findMethod(connector source.Connector, planned iterator.Method, class itera
 // wrap returns inner as the node stores it, with as much detail as the token has space for, and reports whether it has kept
 // its Hint.
 func (s *siteStream) wrap(inner iterator.Continuation) (_ iterator.Continuation, hasHint bool) {
-	if !s.isWrapped {
+	if !s.isWrapped && inner.GetKind() != iterator.KindWrapped { // The next request would take the wrapping of a nested gateway for that of s.
 		return inner, true
 	}
 	wrapped, maxBytes := s.wrapping.Wrap(inner, !s.asked.Method.HasKey), s.asked.MaxContinuationBytes
@@ -94,3 +96,5 @@ func (s *siteStream) wrap(inner iterator.Continuation) (_ iterator.Continuation,
 	}
 	return wrapped, wrapped.Hint != "" || inner.Hint == ""
 }
+
+func (u *upstream) isGateway() bool { return u.capabilities.AppliesWholeFilter }

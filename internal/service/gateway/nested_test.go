@@ -42,3 +42,21 @@ func TestBookmarkOfNestedGatewaysSurvivesAnotherMethod(t *testing.T) {
 		}
 	}
 }
+
+// The inner gateway reads by another method than the outer one has planned, and so wraps its continuations.
+func TestNestedGatewayWithAnUndescribedSource(t *testing.T) {
+	t.Parallel()
+	entry := serveCases(t) + "\nordered_by: id"
+	described := nestGateways(t, entry, 1)
+	undescribed, _, _ := strings.Cut(described, "upstream:")
+	for _, order := range allOrders {
+		expected := newWalk(newEngine(t, entry), "*", order, 1000).readRows(t, math.MaxInt)
+		current := newWalk(newEngine(t, nestGateways(t, undescribed, 1)), "*", order, 7)
+		current.readRows(t, 20)
+		stored := *current
+		assert.Equal(t, expected, current.readRows(t, math.MaxInt), order)
+
+		stored.node = newEngine(t, nestGateways(t, described, 1))
+		assert.Equal(t, expected, stored.readRows(t, math.MaxInt), "%s, with the entry printed again", order)
+	}
+}

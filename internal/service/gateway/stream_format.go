@@ -31,15 +31,15 @@ const (
 )
 
 // hashSettings returns the hash of the settings that the rows of the stream depend on.
-func (s *siteStream) hashSettings() uint64 {
+func (s *siteStream) hashSettings(ordering source.Ordering) uint64 {
 	definition := s.definition
 	hashes := definition.Capabilities.SettingHashes
 	if hashes == nil {
 		return 0
 	}
-	sum := hashes.HashStream(definition.Order, definition.Ordering)
+	sum := hashes.HashStream(definition.Order, ordering)
 	for _, name := range s.listFilterFields() {
-		if name != definition.Ordering.Field { // sum covers the key, on which only some requests of a walk have a predicate.
+		if name != ordering.Field { // sum covers the key, on which only some requests of a walk have a predicate.
 			sum += hashes.ValueByField[name]
 		}
 	}
@@ -59,11 +59,8 @@ func (s *siteStream) listFilterFields() []string {
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
-// appendCursorSettings appends what else gives the cursors of definition their meaning, unless a key or a keyset proves the position.
+// appendCursorSettings appends what else gives the cursors of definition their meaning.
 func appendCursorSettings(description []byte, definition *stream.Definition) []byte {
-	if definition.CursorType == source.CursorKeyset {
-		return description
-	}
 	description = definition.Pushed.AppendJSON(description)
 	for _, name := range definition.Pushed.ListFields() {
 		description = fmt.Appendf(description, " %d", definition.Capabilities.SettingHashes.HashField(name, true))
@@ -75,22 +72,28 @@ func appendCursorSettings(description []byte, definition *stream.Definition) []b
 // that of a new position.
 func (s *siteStream) listStreamFormats(pinned, inner source.StreamFormat) (formats []source.StreamFormat) {
 	definition := s.definition
-	method, orderName := definition.Method, "source "+definition.Ordering.String()
-	if definition.Order != source.OrderSource {
-		orderName = "time"
-		if pinned != 0 { // A start time or a previous page may read the same rows by another method.
-			method.Class = iterator.Class(pinned & classMask)
+	method, pinnedClass, orderName := definition.Method, iterator.Class(pinned&classMask), "time"
+	if s.upstream.isGateway() { // inner covers the method, of which the entry of an earlier release says less.
+		method.CursorType = source.CursorKeyset
+		isKeyless := pinnedClass == iterator.ClassKeyset || pinnedClass == iterator.ClassUnordered
+		if pinned&innerFormatFlag != 0 && isKeyless && method.Order == source.OrderSource {
+			method.Class, method.Ordering = pinnedClass, source.Ordering{}
 		}
+	}
+	if method.Order == source.OrderSource {
+		orderName = "source " + method.Ordering.String()
+	} else if pinned != 0 { // A start time or a previous page may read the same rows by another method.
+		method.Class = pinnedClass
 	}
 	format := source.StreamFormat(method.Class) | pinned&earlierKeysFlag
 	description := fmt.Appendf(nil, "%q %d %q %d",
-		plan.GetPositionFormat(&s.upstream.capabilities, method), definition.CursorType, orderName, s.hashSettings())
+		plan.GetPositionFormat(&s.upstream.capabilities, method), method.CursorType, orderName, s.hashSettings(method.Ordering))
 	// The source may be a gateway that has been upgraded since the stream began.
 	if inner != 0 && (pinned == 0 || pinned&innerFormatFlag != 0) {
 		format |= innerFormatFlag
 		description = fmt.Appendf(description, " %d", inner)
 	}
-	if s.asked.UsesContract && method.Class != iterator.ClassSeekable {
+	if s.asked.UsesContract && method.Class != iterator.ClassSeekable && method.CursorType != source.CursorKeyset {
 		description = appendCursorSettings(description, definition)
 	}
 	for _, scope := range definition.Capabilities.SettingHashes.ListScopes() {

@@ -84,3 +84,11 @@ These times are mostly noise. The corpus has random words, so it does not show w
 
 In the engine, `go test -bench Markup ./internal/query/match` rejects a row of about 500 bytes in 0.6 µs instead of 0.16 if it is plain, in 50 µs instead of 3.6 if it is HTML, and in 106 µs if
 a tag splits one of its words. That is one run on the same busy machine.
+
+## References without a semicolon
+
+A browser decodes `Z&#252rich` and `wire&nbsptransfer`, and the reader did not. They are now a possible reading, since a URL can have the same characters. PostgreSQL sends every row that has one.
+OpenSearch indexes the reference and the rest of the word as one term, such as `252rich`, so the query has one more expression for the terms that start with a reference to a letter of its words.
+
+One expression for all words would have selected each document with `200mg`. For the same reason a reference to an ASCII character, and `&quot`, `&amp`, `&lt` and `&gt`, are not decoded
+directly before a letter: `100k` and `quota` are ordinary terms.

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/markup"
 )
 
@@ -31,16 +34,56 @@ func formatMarkupFragment(fragmentRegexp string, word spelling.Word, segment []s
 
 // formatReferenceTerms returns an expression for the terms of the references to the characters of segment.
 func formatReferenceTerms(segment []string) string {
-	names, codes := spelling.ListReferences(segment)
+	names, numbers := listReferenceTerms(spelling.ListReferences(segment))
+	return formatAlternation(append(names, numbers...))
+}
+
+// listReferenceTerms returns expressions for the terms of the named references and of the numeric ones.
+func listReferenceTerms(names []string, codes []rune) (nameTerms, numberTerms []string) {
 	var decimals, hexadecimals []string
 	for _, code := range codes {
 		decimals, hexadecimals = append(decimals, strconv.Itoa(int(code))), append(hexadecimals, strconv.FormatInt(int64(code), 16))
 	}
-	for index, name := range names {
-		names[index] = strings.ToLower(name)
+	for _, name := range names {
+		nameTerms = append(nameTerms, strings.ToLower(name))
 	}
-	slices.Sort(names)
-	return formatAlternation(append(slices.Compact(names), "0*"+formatAlternation(decimals), "x0*"+formatAlternation(hexadecimals)))
+	slices.Sort(nameTerms)
+	return slices.Compact(nameTerms), []string{"0*" + formatAlternation(decimals), "x0*" + formatAlternation(hexadecimals)}
+}
+
+// listUnterminatedRegexps returns expressions for the terms in which a reference without its semicolon is joined with a part of a word of
+// predicates. Each starts with that reference, so none takes a scan of the term dictionary.
+func listUnterminatedRegexps(predicates []*query.Predicate) (expressions []string) {
+	var characters []rune
+	for _, predicate := range predicates {
+		if predicate.ReadsMarkup {
+			for _, word := range spelling.ExpandWords(predicate.Value, predicate.Operator == query.OpMatchPrefix) {
+				characters = append(characters, spelling.ListCharacters(slices.Concat(word.Pattern...))...)
+			}
+		}
+	}
+	if characters == nil {
+		return nil
+	}
+	slices.Sort(characters)
+	patterns, letters := []string{"nbsp.+"}, "_"
+	for _, character := range slices.Compact(characters) {
+		if unicode.IsLower(character) && character < utf8.RuneSelf {
+			letters += string(character)
+		}
+		if markup.IsUnterminatedLetter(character) {
+			names, numbers := listReferenceTerms(markup.ListReferences(character))
+			patterns = append(patterns, formatAlternation(numbers)+"[^0-9.,;].*")
+			for _, name := range names {
+				patterns = append(patterns, name+".+")
+			}
+		}
+	}
+	patterns = append(patterns, markup.UnterminatedSeparatorExpression+"["+letters+"\u0080-\U0010ffff].*")
+	for _, pattern := range patterns {
+		expressions = appendAlternative(expressions, pattern, maxRegexpLength)
+	}
+	return expressions
 }
 
 // buildMarkupEvidence is buildSplitEvidence for a text with markup.

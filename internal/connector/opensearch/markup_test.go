@@ -42,6 +42,10 @@ func TestMarkupIsSearchedAsDisplayed(t *testing.T) {
 		plain := f.newSubject(t, "id_field: id\nfields: {body: {type: text, markup: false}}\nindex: notes").OpenConnector(t)
 		conformance.CheckSearches(t, plain, map[string]string{"zürich": "10", `"wire transfer"`: "4", "paid NOT uuml": ""})
 	})
+	t.Run("Unterminated", func(t *testing.T) {
+		f.createTextIndex(t, "unterminated", conformance.UnterminatedTexts)
+		conformance.CheckUnterminatedReferences(t, f.newSubject(t, markupKeys+"unterminated").OpenConnector(t))
+	})
 	t.Run("EverySplit", func(t *testing.T) {
 		words := []string{"ito", "sato", "into", "stand", "andy", "471"}
 		f.createTextIndex(t, "splits", conformance.ListMarkupSplits(words))

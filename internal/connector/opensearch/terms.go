@@ -120,7 +120,11 @@ func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicat
 	for index, predicate := range predicates {
 		terms[index] = listTermRegexps(predicate, b.fragmentsByRegexp)
 	}
-	return b.buildTermsClause(path, terms, store.IsAnyLenient(predicates))
+	clause := b.buildTermsClause(path, terms, store.IsAnyLenient(predicates))
+	if expressions := listUnterminatedRegexps(predicates); clause != nil && expressions != nil {
+		return buildOr(append(buildRegexpClauses(path, expressions...), clause)...)
+	}
+	return clause
 }
 
 // buildTermsClause builds the OR of results of listTermRegexps.

@@ -58,7 +58,7 @@ func (f *filterFormatter) formatSplitWordSearch(field field, value string, predi
 		return condition
 	}
 	f.markupCostByField[field.name] += splitWordByteCost * float64(len(predicates))
-	expressions[0] = markup.EscapedMarkupExpression + "|" + unusualExpression + "|" + expressions[0]
+	expressions[0] = markup.EscapedMarkupExpression + "|" + markup.UnterminatedReferenceExpression + "|" + unusualExpression + "|" + expressions[0]
 	return condition + " AND " + f.formatRegexpMatch(value, expressions...)
 }
 

@@ -37,6 +37,8 @@ func TestMarkupIsSearchedAsDisplayed(t *testing.T) {
 	plain := f.newSubject(t, "id_column: id\nfields: {body: {type: text, markup: false}}\ntable: notes").OpenConnector(t)
 	conformance.CheckSearches(t, plain, map[string]string{"zürich": "10", `"wire transfer"`: "4", "paid NOT uuml": ""})
 	assert.Len(t, conformance.ReadRows(t, plain, conformance.NewRequest(t, plain, `"wire transfer"`)), 1)
+	f.createTextTable(t, "unterminated", "%s", conformance.UnterminatedTexts)
+	conformance.CheckUnterminatedReferences(t, f.newSubject(t, markupKeys+"unterminated").OpenConnector(t))
 }
 
 func TestPushedFilterKeepsEveryMatchInMarkup(t *testing.T) {

@@ -19,10 +19,13 @@ const (
 	// have any word.
 	EscapedMarkupExpression = `&lt;/|&amp;#?[0-9A-Za-z]+;`
 
+	// UnterminatedReferenceExpression is found in a text with a reference that lacks its semicolon. Such a text can have any word too.
+	UnterminatedReferenceExpression = `&(#[0-9]+([^0-9;]|$)|#[xX][0-9A-Fa-f]+([^0-9A-Fa-f;]|$)|nbsp[^ ;]|(` + latin1Names + `)([^;]|$))`
+
 	// SplitWordExpression is found in every text that has markup or a character reference inside a word.
 	SplitWordExpression = wordCharacter + `(` + inlineTag + `|<!--.*-->|` + bbCodeInlineSyntax + `|` + jiraInlineSyntax + `|\]\(.*\)|` +
 		bracketSyntax + "|[*~`]|\\u0027{2,})+" + wordCharacter + `|` + wordReference + `|` + EscapedMarkupExpression +
-		`|` + unspacedCharacter + `[ \t\r]*` + PieceStartExpression
+		`|` + UnterminatedReferenceExpression + `|` + unspacedCharacter + `[ \t\r]*` + PieceStartExpression
 	// SplitWordGuardExpression is found in every text that has SplitWordExpression, and is much faster.
 	SplitWordGuardExpression = "[][<&{}*~`]|\\u0027\\u0027"
 

@@ -58,14 +58,16 @@ func mayStartMarkup(text []byte) bool {
 // that equals displayed.Value. hasMarkup is false if stored has no other reading.
 func Read(stored string) (displayed reading.Text, others []reading.Text, hasMarkup bool) {
 	displayed = renderText(stored)
-	if displayed.Value == stored {
-		return displayed, nil, len(displayed.Alternatives) > 0
+	if displayed.Value != stored {
+		others = []reading.Text{{Value: stored}}
+		if (strings.Contains(stored, "&lt;/") || strings.Contains(stored, "&amp;")) && escapedMarkupPattern.MatchString(stored) {
+			others = append(others, renderText(displayed.Value))
+		}
 	}
-	others = []reading.Text{{Value: stored}}
-	if (strings.Contains(stored, "&lt;/") || strings.Contains(stored, "&amp;")) && escapedMarkupPattern.MatchString(stored) {
-		others = append(others, renderText(displayed.Value))
+	if terminated := terminateReferences(stored); len(terminated) > len(stored) {
+		others = append(others, renderText(terminated))
 	}
-	return displayed, others, true
+	return displayed, others, len(others) > 0 || len(displayed.Alternatives) > 0
 }
 
 // effect is what a piece of markup does to the words around it.

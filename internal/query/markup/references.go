@@ -75,13 +75,19 @@ func ListReferences(character rune) (names []string, codes []rune) {
 	return found.names, []rune{character}
 }
 
+// measureReferenceName returns the length of the ampersand at the start of text, with the name or the number that follows it.
+func measureReferenceName(text string) int {
+	length := len("&")
+	for length < min(len(text), maxReferenceBytes) && (isAlphanumeric(text[length]) || length == 1 && text[length] == '#') {
+		length++
+	}
+	return length
+}
+
 // readReference decodes the character reference at start, and returns its length, or 0.
 func (r *renderer) readReference(start int) int {
 	rest := r.stored[start:min(len(r.stored), start+maxReferenceBytes)]
-	length := len("&")
-	for length < len(rest) && (isAlphanumeric(rest[length]) || length == 1 && rest[length] == '#') {
-		length++
-	}
+	length := measureReferenceName(rest)
 	name := rest[1:length]
 	if !strings.HasPrefix(rest[length:], ";") {
 		if name == "nbsp" { // A browser accepts it without the semicolon.

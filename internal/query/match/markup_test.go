@@ -10,7 +10,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func compileForBody(t testing.TB, text string, traits query.Traits) *Matcher {
@@ -89,10 +88,13 @@ func TestPhraseMatchesAcrossNestedAndLongMarkup(t *testing.T) {
 }
 
 func TestReferenceWithoutASemicolonIsDecoded(t *testing.T) {
-	knownbug.Run(t, "zürich in Z&#252rich", func(t *testing.T) {
-		row := buildBodyRow(t, "Z&#252rich")
-		assert.True(t, compileForBody(t, "zürich", query.TraitMarkup).Match(row), "zürich in Z&#252rich")
-	})
+	for body, text := range map[string]string{
+		"Z&#252rich": "zürich", "Z&#xfcrich": "zürich", "Z&uumlrich": "zürich", "Caf&eacute": "café", "&#65&#66.": "ab",
+		"<b>wire</b>&nbsptransfer": `"wire transfer"`, "&#8220kickback&#8221": "kickback",
+	} {
+		assert.Equal(t, Possible, compileForBody(t, text, query.TraitMarkup).Evaluate(buildBodyRow(t, body)), "%s in %s", text, body)
+	}
+	assert.Equal(t, Certain, compileForBody(t, "aring", query.TraitMarkup).Evaluate(buildBodyRow(t, "?a=1&aring=2")))
 }
 
 func BenchmarkMarkup(b *testing.B) {

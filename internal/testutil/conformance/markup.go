@@ -41,6 +41,17 @@ func CheckMarkup(t *testing.T, connector source.Connector) {
 	}
 }
 
+// UnterminatedTexts holds the field body of the rows of CheckUnterminatedReferences. The ids count from 1.
+var UnterminatedTexts = []string{"M&#252nchen", "Caf&eacute and K&oumlln", "bribe&nbspoffer", "&#8220secret&#xa0łódź"}
+
+// CheckUnterminatedReferences checks the searches of a source whose rows have UnterminatedTexts, with and without a gateway.
+func CheckUnterminatedReferences(t *testing.T, connector source.Connector) {
+	t.Helper()
+	for text, expectedID := range map[string]string{"münchen": "1", "café": "2", "köln": "2", `"bribe offer"`: "3", "secret": "4", "łódź": "4"} {
+		CheckWalks(t, connector, api.SearchRequest{Query: text}, []string{expectedID})
+	}
+}
+
 var (
 	// commonLetterWords consist of fragments that are frequent terms.
 	commonLetterWords = []string{"dana", "alan", "into", "toby", "anna", "łódź", "škoda", "2024", "a1b2"}
@@ -52,6 +63,7 @@ var (
 		`<span style="display:none">x</span>`,
 	}
 	markupBetweenWords = []string{
+		"&nbsp", "&#160", "&#x2014", "&#8221",
 		" ", " ", "&nbsp;", "&nbsp ", "&#160;", "&amp;", "&rarr;", "</p><p>", "</td>\n<td class=a>", "<style>p {a: b}</style>", " <sup>a b</sup> ", "<dd>",
 		"|http://x.example] ", " [[A page|", " [http://x.example ", `":http://x.example/ü `, " %{color:red}", " %(note)", " !a.png! ", "[12] ", "][ref] ",
 		"{quote}", "{code:java}", "[quote=Dana]", " {{cite|a b}} ", " <https://x.example|", "<![CDATA[", ".", "_",
@@ -85,6 +97,9 @@ func addMarkup(random *rand.Rand, word string) string {
 			piece = pickValue(random, []string{"&", "&", "&", "&amp;"}) + pickValue(random, names) + ";"
 		} else if random.IntN(100) < referenceShare {
 			piece = fmt.Sprintf(pickValue(random, []string{"&#%d;", "&#%05d;", "&#x%x;", "&#X%04X;"}), pickValue(random, codes))
+		}
+		if len(piece) > 1 && random.IntN(6) == 0 {
+			piece = strings.TrimSuffix(piece, ";")
 		}
 		pieces = append(pieces, piece)
 	}

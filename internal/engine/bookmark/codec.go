@@ -199,18 +199,20 @@ func (c *codec) codeRequest(read *selection) {
 	if c.Reader != nil {
 		read.request = &iterator.Read{}
 	}
-	startKey := read.request.StartKey
-	if read.request.SelectsNullKeys {
-		startKey = iterator.LastKey
+	request := *read.request // A writer also assigns what it writes, and the stream of the page may still use the original.
+	if request.SelectsNullKeys {
+		request.StartKey = iterator.LastKey
 	}
-	if c.keys.CodeKey(&startKey); c.Reader != nil {
-		read.request.StartKey, read.request.SelectsNullKeys = startKey, startKey == iterator.LastKey
+	c.keys.CodeKey(&request.StartKey)
+	c.keys.CodeKey(&request.EndKey)
+	if c.CodeBool(&request.Cursor.Valid); request.Cursor.Valid {
+		cursorpack.Code(c.Codec, &request.Cursor.Value)
 	}
-	c.keys.CodeKey(&read.request.EndKey)
-	if c.CodeBool(&read.request.Cursor.Valid); read.request.Cursor.Valid {
-		cursorpack.Code(c.Codec, &read.request.Cursor.Value)
+	c.codeInt(&request.Limit, 1, maxCount)
+	if c.Reader != nil {
+		request.SelectsNullKeys = request.StartKey == iterator.LastKey
+		*read.request = request
 	}
-	c.codeInt(&read.request.Limit, 1, maxCount)
 }
 
 func (c *codec) codeRanges(read *selection) {

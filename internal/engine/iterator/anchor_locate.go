@@ -263,6 +263,8 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 	switch {
 	case l.mayHavePassedRows(index), !l.followsPredecessors(index, comparedCount), l.precedesConsumedRows(cut):
 		return missed, false
+	case l.isWholeSearch && l.lacksPredecessors(index, 1): // An earlier window has held this index, and not the anchor.
+		return missed, false
 	case l.isWholeSearch:
 	case l.lacksPredecessors(index, comparedCount), isLate && hasOtherSuccessor && l.start != startOfSelection:
 		return missed, true
@@ -384,7 +386,8 @@ func (l *anchorLocator) accept(cut int) location {
 	successor := l.successor
 	l.updateRowCount(cut)
 	l.setAnchor(l.rows[:cut], l.rows[cut:])
-	if cut == len(l.rows) && !l.isLast && !l.isSearch { // After a search, the next read must not start another.
+	// After a search, the next read must not start another. With offsets, one reply around the position decides instead.
+	if cut == len(l.rows) && !l.isLast && (!l.isSearch || l.contract.CursorType == source.CursorOffset) {
 		l.successor = successor
 	}
 	if read := history("").addRows(l.rows[:cut], len(l.history)); !l.history.hasSameEnd(read) {

@@ -5,6 +5,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -135,12 +136,17 @@ func (w *openedWalk) search(ctx context.Context, allowsIncomplete bool) (*Page, 
 }
 
 func (w *openedWalk) mergePage(ctx context.Context, allowsIncomplete bool) (*Page, error) {
-	run, err := w.start(ctx, merge.Options{AllowIncomplete: allowsIncomplete})
+	run, err := w.start(ctx, merge.Options{AllowIncomplete: allowsIncomplete, AllowsWithholding: w.earlierFailures == nil})
 	if err != nil {
 		return nil, err
 	}
 	page, err := run.readOnlyPage()
 	run.prefetcher.Stop()
+	if errors.Is(err, errWithheldRows) {
+		w.earlierFailures = run.collectFailures()
+		run.prefetcher.Close()
+		return w.mergePage(ctx, allowsIncomplete)
+	}
 	if err != nil {
 		run.prefetcher.Close()
 		return nil, err

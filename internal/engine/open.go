@@ -26,6 +26,8 @@ type openedWalk struct {
 	text string
 	// knownFailure, if not nil, is a failure that this request has already waited for.
 	knownFailure *merge.SourceError
+	// earlierFailures is nil unless the page is merged again because of errWithheldRows. It holds the failures of the first run.
+	earlierFailures map[int]*source.Error
 	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
 	sources []*boundSource
 	// sourceNames is parallel to them too, and is shared by the pages of the request.

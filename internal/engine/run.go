@@ -121,6 +121,9 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	if w.knownFailure != nil && w.knownFailure.SourceIndex == index {
 		return prefetch.Source{}, w.knownFailure.Err
 	}
+	if failure := w.earlierFailures[index]; failure != nil {
+		return prefetch.Source{}, failure
+	}
 	bound, state := w.sources[index], &w.token.State.Sources[index]
 	definition := w.token.Plan.Define(index, bound.Connector)
 	if definition.Capabilities.ReportsStreamFormat {
@@ -165,6 +168,9 @@ func (r *walkRun) readPage(pageSize int) (*Page, error) {
 	merged, err := r.merge.NextPage(pageSize)
 	if err != nil {
 		return nil, r.describeError(err)
+	}
+	if merged.HasWithheldRows {
+		return nil, errWithheldRows
 	}
 	r.formats.storeFormats(merged.Next)
 	if r.turn != nil {

@@ -1,6 +1,25 @@
 package engine
 
-import "github.com/fedsearch/fedsearch/internal/engine/site"
+import (
+	"errors"
+
+	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// errWithheldRows means that deletions or a failure have moved the end of a page beyond its iterator.PageLimit.
+var errWithheldRows = errors.New("the page needs a row whose content a gateway has withheld")
+
+// collectFailures returns the sources that have failed by now, by index. The result is not nil.
+func (r *walkRun) collectFailures() map[int]*source.Error {
+	failures := map[int]*source.Error{}
+	for index := range r.sources {
+		if failure, isFailure := errors.AsType[*source.Error](r.prefetcher.GetFailure(index)); isFailure {
+			failures[index] = failure
+		}
+	}
+	return failures
+}
 
 // buildSiteShares returns the merge.Options.GetSiteShare of the walk.
 func (w *openedWalk) buildSiteShares() func(index int) float64 {

@@ -95,6 +95,8 @@ type Match struct {
 	// Locator is source.Row.Locator.
 	Locator   string
 	MayRepeat bool
+	// IsWithheld is true if a gateway has omitted ID, Fields, Locator and the checkpoint after the row, under a PageLimit.
+	IsWithheld bool
 	// TieRank is set by a gateway, in place of Batch.Rows. It is 1 more than the number of earlier rows with the same key.
 	TieRank int32
 	// Read has returned the row, at ReplyIndex in its reply. The driver sets both, and a gateway omits them.

@@ -69,8 +69,20 @@ type Demand struct {
 	ExpectedRowCount int64
 	// IsEndUnlikely defers a read that only the end of the stream needs, which then takes a further round trip.
 	IsEndUnlikely bool
-	// Goal concerns only a gateway. No Iterator reads it.
-	Goal Goal
+	// Goal and PageLimit concern only a gateway. No Iterator reads them.
+	Goal      Goal
+	PageLimit PageLimit
+}
+
+// PageLimit lets a gateway withhold the content of the matches that the page cannot reach. The zero value withholds none.
+type PageLimit struct {
+	// MatchCount is the size of the page.
+	MatchCount int
+	// Horizon, if it has a value, is a key up to which the page is full unless rows were deleted.
+	Horizon Key
+	// In the interleave, TurnRank is 1 more than the number of sources whose turns come first. If the stream is unfiltered,
+	// its next turn takes FirstTurnRows rows and each later one TurnRows. Both are zero if the turns depend on more.
+	TurnRank, FirstTurnRows, TurnRows int
 }
 
 // Goal lets the streams of one site read beyond their demands, until they hold MatchCount matches together.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
@@ -76,9 +77,33 @@ func (w *Walk) widenSiteDemand(index int, demand iterator.Demand) iterator.Deman
 		demand.MaxRowCount = max(rejectedRowFactor*demand.MinRowCount, int64(w.plan.Sources[index].Window))
 	}
 	if w.inputs[index].requestedRows == 0 && w.missCount == 0 && w.scannedRows == 0 {
-		demand.Goal = w.getSiteGoal(index)
+		demand.Goal, demand.PageLimit = w.getSiteGoal(index), w.getPageLimit(index)
 	}
 	return demand
+}
+
+// getPageLimit returns the limit of the first demand of the source at index.
+func (w *Walk) getPageLimit(index int) iterator.PageLimit {
+	if !w.options.AllowsWithholding {
+		return iterator.PageLimit{}
+	}
+	limit := iterator.PageLimit{MatchCount: w.pageSize, Horizon: w.pageHorizon}
+	if w.plan.Order != api.OrderInterleave {
+		return limit
+	}
+	limit.TurnRank = 1 + (index-w.state.Turn+len(w.inputs))%len(w.inputs)
+	planned, state := w.plan.Sources[index], &w.state.Sources[index]
+	if planned.IsFiltered || planned.FixedPageSize || state.RescanCount > 0 || w.isSlotless != nil && w.isSlotless[index] {
+		return limit
+	}
+	limit.TurnRows = w.getTurnLength(index, 0, 0)
+	switch limit.FirstTurnRows = limit.TurnRows; {
+	case w.isOpening(index):
+		limit.FirstTurnRows = getMatchLimit(0)
+	case index == w.state.Turn:
+		limit.FirstTurnRows = max(limit.TurnRows-w.state.TurnRows, 0)
+	}
+	return limit
 }
 
 // getSiteGoal returns the goal of the first demand of the source at index. Later demands share their requests by chance.
@@ -115,5 +140,8 @@ func (m *timeMerge) setSiteHorizon() {
 	m.siteGoal = iterator.Goal{IsByKey: true, Horizon: m.estimateScanEnd(least, rowCount)}
 	if m.provenHorizon = m.findHorizon(m.pageSize + 1).Key; m.provenHorizon.Compare(m.siteGoal.Horizon) < 0 {
 		m.siteGoal.Horizon = m.provenHorizon
+	}
+	if m.pageHorizon = m.provenHorizon; m.hasStoredHorizon() {
+		m.pageHorizon = m.start.Horizon
 	}
 }

@@ -127,6 +127,7 @@ func (m *timeMerge) seekMatch(index int) {
 	rowCount, hasMatch := current.countRowsBeforeMatch()
 	m.skipRows(index, rowCount)
 	for hasMatch && m.hasArrivedBehind(index) {
+		m.page.HasWithheldRows = m.page.HasWithheldRows || current.getNextMatch().IsWithheld
 		current.matchIndex++
 		current.matchCount++
 		rowCount, hasMatch = current.countRowsBeforeMatch()

@@ -39,6 +39,8 @@ type Options struct {
 	// GetSiteShare is nil unless a source is behind a gateway. It returns the share of the sources that are at the site of the
 	// source at index, or zero if that is read directly.
 	GetSiteShare func(index int) float64
+	// AllowsWithholding sends gateways an iterator.PageLimit. The caller then checks Page.HasWithheldRows.
+	AllowsWithholding bool
 }
 
 // Row is one delivered row.
@@ -68,6 +70,8 @@ type Page struct {
 	// that an earlier page may have counted.
 	UnreadCounts         source.UnreadCounts
 	InexactUnreadIndexes []int
+	// HasWithheldRows is true if the page has consumed a match without its content. It must then be merged again.
+	HasWithheldRows bool
 	// Next is the state after Rows. It is valid until the next call of Walk.NextPage.
 	Next *State
 }
@@ -92,6 +96,8 @@ type Walk struct {
 	// siteGoal is set in a time order, without its MatchCount. The known heads fill the page up to provenHorizon.
 	siteGoal      iterator.Goal
 	provenHorizon iterator.Key
+	// pageHorizon is iterator.PageLimit.Horizon.
+	pageHorizon iterator.Key
 	// endRate is that of the last forecast. forecast_ends.go defines it.
 	endRate float64
 	// isUninterruptible is true once a token has proved too small for the progress of a search.
@@ -230,7 +236,7 @@ func (w *Walk) deliverRow(index int, isLate bool) {
 	current.matchIndex++
 	current.matchCount++
 	w.skipRows(index, 1)
-	w.page.Rows = append(w.page.Rows, row)
+	w.page.Rows, w.page.HasWithheldRows = append(w.page.Rows, row), w.page.HasWithheldRows || match.IsWithheld
 	w.byteCount += len(match.ID) + len(match.Fields)
 	w.state.RowOffset++
 }

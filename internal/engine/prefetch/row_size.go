@@ -59,7 +59,9 @@ func (r *RowSize) addBatch(batch *iterator.Batch) {
 	weight := r.weight.Load()
 	byteCount, rowCount := r.GetBytes()*weight, weight+int64(len(batch.Matches))
 	for index := range batch.Matches {
-		byteCount += int64(len(batch.Matches[index].Fields))
+		if byteCount += int64(len(batch.Matches[index].Fields)); batch.Matches[index].IsWithheld {
+			byteCount += r.GetBytes()
+		}
 	}
 	r.average.Store(byteCount / rowCount)
 	r.weight.Store(min(rowCount, maxRowSizeWeight))

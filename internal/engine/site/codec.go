@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -30,8 +31,10 @@ const (
 	maxOverlayCount = 16
 
 	blockHeaderBytes = 4
-	// compressedFlag is the bit of a block's header that marks a zstd frame.
-	compressedFlag = 1 << 31
+	// These bits of a block's header mark its compression.
+	zstdFlag, s2Flag = 1 << 31, 1 << 30
+	// A block of up to maxS2BlockBytes fits in an initial congestion window with S2, which takes a quarter of zstd's CPU time.
+	maxS2BlockBytes = 24 << 10
 	// minCompressedBlockBytes is the size below which compression saves less than its header.
 	minCompressedBlockBytes = 400
 	// readStepBytes is the memory that a block's header can claim before any of its bytes have arrived.
@@ -90,8 +93,10 @@ func DecodeRequest(body []byte) (*Request, error) {
 
 func (s *Stream) validate(filterCount int) error {
 	orders := []source.Order{source.OrderSource, source.OrderNewest, source.OrderOldest}
+	limit := &s.Demand.PageLimit
 	numbers := []int64{
 		int64(s.Window), int64(s.MaxRetainedBytes), int64(s.MaxContinuationBytes), int64(s.MaxFileMemoryBytes), s.Start.RowCount,
+		int64(limit.MatchCount), int64(limit.TurnRank), int64(limit.FirstTurnRows), int64(limit.TurnRows),
 	}
 	switch {
 	case s.FilterIndex < 0 || s.FilterIndex >= filterCount:
@@ -113,7 +118,7 @@ func (s *Stream) validate(filterCount int) error {
 }
 
 // A reply is a sequence of blocks. A block is a header of 4 bytes, which holds its length, and the encodings of one or more
-// frames. The frames of a block are compressed together, which costs less than half as much as one at a time.
+// frames. The frames of a block are compressed together, so that they share a write and a dictionary.
 
 // BlockWriter gathers the frames of one block.
 type BlockWriter struct {
@@ -129,9 +134,6 @@ func (w *BlockWriter) AddFrame(frame *Frame) {
 	w.buffer = structcodec.Append(w.buffer, frame)
 }
 
-// GetByteCount returns the size of the block before compression. It is zero without a frame.
-func (w *BlockWriter) GetByteCount() int { return len(w.buffer) }
-
 // GetCapacity returns the memory that w holds.
 func (w *BlockWriter) GetCapacity() int { return cap(w.buffer) }
 
@@ -139,10 +141,17 @@ func (w *BlockWriter) GetCapacity() int { return cap(w.buffer) }
 func (w *BlockWriter) TakeBlock(mayCompress bool) []byte {
 	block, end := w.buffer, len(w.buffer)
 	header := uint32(end - blockHeaderBytes)
-	if mayCompress && header >= minCompressedBlockBytes {
-		w.buffer = Compress(append(w.buffer, 0, 0, 0, 0), w.buffer[blockHeaderBytes:])
+	switch frames := w.buffer[blockHeaderBytes:]; {
+	case !mayCompress || len(frames) < minCompressedBlockBytes:
+	case len(frames) <= maxS2BlockBytes:
+		w.buffer = slices.Grow(w.buffer, blockHeaderBytes+s2.MaxEncodedLen(len(frames)))
+		block = w.buffer[end:cap(w.buffer)]
+		block = block[:blockHeaderBytes+len(s2.Encode(block[blockHeaderBytes:], frames))]
+		header = uint32(len(block)-blockHeaderBytes) | s2Flag
+	default:
+		w.buffer = Compress(append(w.buffer, 0, 0, 0, 0), frames)
 		block = w.buffer[end:]
-		header = uint32(len(block)-blockHeaderBytes) | compressedFlag
+		header = uint32(len(block)-blockHeaderBytes) | zstdFlag
 	}
 	binary.BigEndian.PutUint32(block, header)
 	w.buffer = w.buffer[:0]
@@ -209,7 +218,7 @@ func (r *FrameReader) readBlock() (_ []byte, err error) {
 		return nil, err
 	}
 	header := binary.BigEndian.Uint32(r.header[:])
-	length := int(header &^ compressedFlag)
+	length := int(header &^ (zstdFlag | s2Flag))
 	if length > MaxBlockBytes {
 		return nil, fmt.Errorf("%w: a block has %d bytes, expected at most %d", ErrMalformed, length, MaxBlockBytes)
 	}
@@ -224,13 +233,26 @@ func (r *FrameReader) readBlock() (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	block := buffers.encoded
-	if header&compressedFlag != 0 {
-		if buffers.decompressed, err = getDecoder().DecodeAll(block, buffers.decompressed[:0]); err != nil {
-			return nil, fmt.Errorf("%w: a block cannot be decompressed", ErrMalformed)
-		}
-		block = buffers.decompressed
+	block, err := buffers.decompress(header)
+	if err != nil {
+		return nil, fmt.Errorf("%w: a block cannot be decompressed", ErrMalformed)
 	}
 	r.buffers = buffers
 	return block, nil
+}
+
+// decompress returns the frames of b.encoded.
+func (b *blockBuffers) decompress(header uint32) (_ []byte, err error) {
+	switch {
+	case header&zstdFlag != 0:
+		b.decompressed, err = getDecoder().DecodeAll(b.encoded, b.decompressed[:0])
+	case header&s2Flag == 0:
+		return b.encoded, nil
+	default:
+		if length, _ := s2.DecodedLen(b.encoded); length > maxS2BlockBytes { // Decode reports a malformed length.
+			return nil, s2.ErrTooLarge
+		}
+		b.decompressed, err = s2.Decode(b.decompressed[:cap(b.decompressed)], b.encoded)
+	}
+	return b.decompressed, err
 }

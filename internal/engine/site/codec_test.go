@@ -3,6 +3,7 @@ package site
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -68,7 +69,7 @@ func TestVersionChangesWithTheLayout(t *testing.T) {
 		Frame   Frame
 	}]())
 	require.NoError(t, err)
-	require.Equal(t, "3 f88617d2024e3183", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
+	require.Equal(t, "3 1aeba85c56cb39e7", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
 		"if a release has this version, raise it; then store the new hash")
 }
 
@@ -93,15 +94,18 @@ func TestBatchFromAGatewayResumesWithoutPassingOrRepeatingAMatch(t *testing.T) {
 }
 
 func TestLargeFrameIsCompressed(t *testing.T) {
-	var matchIndexes []int
-	for index := range 100 {
-		matchIndexes = append(matchIndexes, index)
+	for expectedFlag, textBytes := range map[uint32]int{s2Flag: 10, zstdFlag: 1000} {
+		batch := newTestBatch()
+		for index := range 100 {
+			batch.Matches = append(batch.Matches, iterator.Match{Index: index, Fields: fmt.Appendf(nil, `{"text":"%*s"}`, textBytes, "Zürich")})
+		}
+		encoded := AppendFrame(nil, newTestRequest().NewBatchFrame(0, batch), true)
+		require.Equal(t, expectedFlag, binary.BigEndian.Uint32(encoded)&(s2Flag|zstdFlag))
+		require.Less(t, len(encoded), 100*len(`{"text":"Zürich"}`))
+		frame, err := readTestFrame(encoded)
+		require.NoError(t, err)
+		require.Equal(t, batch.Matches, frame.Batch.Matches)
 	}
-	encoded := encodeTestFrame(matchIndexes...)
-	require.Less(t, len(encoded), 100*len(`{"text":"Zürich"}`))
-	frame, err := readTestFrame(encoded)
-	require.NoError(t, err)
-	require.Equal(t, newTestBatch(matchIndexes...).Matches, frame.Batch.Matches)
 }
 
 func TestReadFrameRejectsWhatTheMergeCannotUse(t *testing.T) {
@@ -117,6 +121,7 @@ func TestReadFrameRejectsWhatTheMergeCannotUse(t *testing.T) {
 		},
 		"bound before a key": func(frame *Frame) { frame.Batch.Matches[1].Key = iterator.NewKey(2) },
 		"key out of range":   func(frame *Frame) { frame.Checkpoints[0].Continuation.Key.Minor = 1000 },
+		"withheld unasked":   func(frame *Frame) { frame.Batch.Matches[0].IsWithheld = true },
 		"no spacing":         func(frame *Frame) { frame.Batch.Spacing = math.NaN() },
 		"negative count":     func(frame *Frame) { frame.HitCount = &api.HitCount{Count: -1} },
 		"too many rows":      func(frame *Frame) { frame.Batch.RowCount = math.MaxInt },

@@ -194,7 +194,7 @@ func (r *Reader) buildStream(filterIndex int) Stream {
 	demand.ExpectedRowCount = max(demand.ExpectedRowCount-r.progress.RowCount, 0)
 	demand.MinMatchCount -= r.progress.MatchCount
 	if r.progress.RowCount > 0 { // Which streams share the request for a remainder depends on timing.
-		demand.Goal = iterator.Goal{}
+		demand.Goal, demand.PageLimit = iterator.Goal{}, iterator.PageLimit{}
 	}
 	built := Stream{
 		SourceName: r.member.SourceName, FilterIndex: filterIndex, Overlays: r.options.Overlays,
@@ -223,7 +223,7 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 		}
 	}
 	definition.ScopeLog.AddScopes(frame.Scopes)
-	batch.ByteCount = measureFrame(frame)
+	batch.ByteCount = frame.MeasureBytes()
 	if err := r.options.Account.Reserve(batch.ByteCount); err != nil {
 		return err
 	}
@@ -251,14 +251,18 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 	return nil
 }
 
-func measureFrame(frame *Frame) int {
+// MeasureBytes returns the memory of the batch of f.
+func (f *Frame) MeasureBytes() int {
+	if f.Batch == nil {
+		return 0
+	}
 	byteCount := batchOverheadBytes
-	for index := range frame.Batch.Matches {
-		match := &frame.Batch.Matches[index]
+	for index := range f.Batch.Matches {
+		match := &f.Batch.Matches[index]
 		byteCount += stream.MatchOverheadBytes + len(match.ID) + len(match.Fields) + len(match.Locator)
 	}
-	for index := range frame.Checkpoints {
-		continuation := &frame.Checkpoints[index].Continuation
+	for index := range f.Checkpoints {
+		continuation := &f.Checkpoints[index].Continuation
 		byteCount += checkpointOverheadBytes + len(continuation.Position) + len(continuation.Hint)
 	}
 	return byteCount

@@ -115,11 +115,14 @@ func validateMatches(batch *iterator.Batch, checkpoints iterator.Checkpoints, as
 	}
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
+		if match.IsWithheld && asked.Demand.PageLimit.MatchCount > 0 {
+			continue
+		}
 		checkpoint, _ := checkpoints.GetContinuation(match.Index + 1)
 		if asked.hasMatchCheckpoints() && checkpoint.RowCount != match.Index+1 {
 			return fmt.Errorf("match %d of a batch has no checkpoint", index+1)
 		}
-		if match.Read != nil || !asked.OmitsContent && !isObject(match.Fields) {
+		if match.Read != nil || match.IsWithheld || !asked.OmitsContent && !isObject(match.Fields) {
 			return fmt.Errorf("the fields of match %d of a batch are not a JSON object", index+1)
 		}
 	}

@@ -17,7 +17,7 @@ const (
 	// A frame waits up to blockLinger for those of the other streams, so that most replies take one write. A block is sent at
 	// once from fullBlockBytes on.
 	blockLinger    = 10 * time.Millisecond
-	fullBlockBytes = 128 << 10
+	fullBlockBytes = 256 << 10
 )
 
 var errNodeGone = errors.New("the node does not read the reply")
@@ -33,8 +33,10 @@ type frameSender struct {
 
 	// mutex guards writer and the remaining fields.
 	mutex sync.Mutex
-	// block is nil unless a frame waits.
-	block             *site.BlockWriter
+	// pending holds the frames of the next block, which have about pendingBytes.
+	pending           []*site.Frame
+	pendingBytes      int
+	withholder        *site.Withholder
 	heartbeat, linger *time.Timer
 	// hasFlushed is true if a block has been sent since the last heartbeat.
 	hasFlushed, hasFailed, isClosed bool
@@ -52,7 +54,7 @@ func (s *frameSender) start(onHeartbeat func(time.Duration)) {
 			return
 		}
 		if !s.hasFlushed {
-			s.addFrame(&site.Frame{})
+			s.pending = append(s.pending, &site.Frame{})
 			s.writeBlock(true)
 		}
 		s.hasFlushed = false
@@ -61,17 +63,21 @@ func (s *frameSender) start(onHeartbeat func(time.Duration)) {
 	})
 }
 
-// sendFrame encodes frame, which leaves within blockLinger.
+// sendFrame takes ownership of frame, which leaves within blockLinger.
 func (s *frameSender) sendFrame(frame *site.Frame) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isFirst := s.block == nil
-	switch s.addFrame(frame); {
-	case s.block.GetByteCount() >= fullBlockBytes:
+	s.pending = append(s.pending, frame)
+	s.withholder.AddFrame(frame)
+	if s.pendingBytes += frame.MeasureBytes(); s.pendingBytes >= fullBlockBytes {
+		s.pendingBytes -= s.withholder.Withhold()
+	}
+	switch {
+	case s.pendingBytes >= fullBlockBytes:
 		s.writeBlock(true)
 	case s.linger == nil:
 		s.linger = time.AfterFunc(blockLinger, s.flush)
-	case isFirst:
+	case len(s.pending) == 1:
 		s.linger.Reset(blockLinger)
 	}
 	if s.hasFailed {
@@ -96,27 +102,25 @@ func (s *frameSender) close() {
 	s.writeBlock(false)
 }
 
-// addFrame requires the mutex.
-func (s *frameSender) addFrame(frame *site.Frame) {
-	if s.block == nil {
-		s.block = blockWriterPool.Get().(*site.BlockWriter)
-	}
-	s.block.AddFrame(frame)
-}
-
 // writeBlock requires the mutex.
 func (s *frameSender) writeBlock(shouldFlush bool) {
-	if s.block == nil {
+	if len(s.pending) == 0 {
 		return
 	}
 	if s.linger != nil {
 		s.linger.Stop()
 	}
-	_, err := timedWriter{s.writer}.Write(s.block.TakeBlock(s.mayCompress))
-	if s.block.GetCapacity() <= site.MaxPooledBlockBytes {
-		blockWriterPool.Put(s.block)
+	s.withholder.Withhold()
+	s.withholder.Reset()
+	block := blockWriterPool.Get().(*site.BlockWriter)
+	for _, frame := range s.pending {
+		block.AddFrame(frame)
 	}
-	s.block = nil
+	s.pending, s.pendingBytes = nil, 0
+	_, err := timedWriter{s.writer}.Write(block.TakeBlock(s.mayCompress))
+	if block.GetCapacity() <= site.MaxPooledBlockBytes {
+		blockWriterPool.Put(block)
+	}
 	if err == nil && shouldFlush {
 		err, s.hasFlushed = http.NewResponseController(s.writer).Flush(), true
 	}

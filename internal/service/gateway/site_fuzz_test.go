@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -95,15 +92,9 @@ func fuzzSiteExchanges(f *testing.F, exchange func(t *testing.T, random *rand.Ra
 						next.ServeHTTP(writer, sent)
 						return
 					}
-					body, _ := io.ReadAll(sent.Body)
-					if sent.Header.Get("Content-Encoding") == "zstd" {
-						body, _ = zstd.DecodeTo(nil, body)
-					}
 					writer.Header().Set("Content-Type", native.SiteMediaType)
-					_, _ = writer.Write(exchange(t, rand.New(rand.NewPCG(seed, 1)), body, func(body []byte) []byte {
-						recorder := httptest.NewRecorder()
-						next.ServeHTTP(recorder, httptest.NewRequestWithContext(sent.Context(), http.MethodPost, "http://localhost/_site", bytes.NewReader(body)))
-						return recorder.Body.Bytes()
+					_, _ = writer.Write(exchange(t, rand.New(rand.NewPCG(seed, 1)), peekBody(sent), func(body []byte) []byte {
+						return serveSiteRequest(sent.Context(), next, body)
 					}))
 				}))
 			}

@@ -81,7 +81,9 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	reply := &siteReply{gateway: g, generation: current, request: request, startTime: time.Now()}
 	reply.ctx, reply.cancel = context.WithCancel(httpRequest.Context())
 	defer reply.cancel()
-	reply.frames = &frameSender{writer: writer, mayCompress: request.AcceptsCompression, cancel: reply.cancel}
+	reply.frames = &frameSender{
+		writer: writer, mayCompress: request.AcceptsCompression, cancel: reply.cancel, withholder: site.NewWithholder(request),
+	}
 	writer.Header().Set("Content-Type", native.SiteMediaType)
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
 	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))

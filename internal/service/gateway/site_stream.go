@@ -145,7 +145,7 @@ func (s *siteStream) openReader() (err error) {
 // serveDemand sends batches until the demand is served, or the stream has had its share of one reply.
 func (s *siteStream) serveDemand(ctx context.Context) error {
 	demand := s.demand
-	demand.Goal = iterator.Goal{}
+	demand.Goal, demand.PageLimit = iterator.Goal{}, iterator.PageLimit{}
 	for s.sent.CountMissingRows(&demand) > 0 && !s.hasReachedLimit() {
 		if gate := s.reply.gateway.gate; gate != nil && s.asked.Class == scheduler.ClassBackground {
 			gate.PauseStream(ctx)

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -43,14 +44,26 @@ type testSite struct {
 	intercept atomic.Pointer[func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler)]
 }
 
-func (s *testSite) countRequest(request *http.Request) {
-	s.requestCount.Add(1)
+// peekBody returns the decompressed body of request, which can still be read.
+func peekBody(request *http.Request) []byte {
 	body, _ := io.ReadAll(request.Body)
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	if request.Header.Get("Content-Encoding") == "zstd" {
 		body, _ = zstd.DecodeTo(nil, body)
 	}
-	if decoded, err := site.DecodeRequest(body); err == nil {
+	return body
+}
+
+// serveSiteRequest returns the reply of handler to body.
+func serveSiteRequest(ctx context.Context, handler http.Handler, body []byte) []byte {
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/_site", bytes.NewReader(body)))
+	return recorder.Body.Bytes()
+}
+
+func (s *testSite) countRequest(request *http.Request) {
+	s.requestCount.Add(1)
+	if decoded, err := site.DecodeRequest(peekBody(request)); err == nil {
 		s.getCallerCount(decoded.CallerHash).Add(1)
 	}
 }

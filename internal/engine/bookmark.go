@@ -67,7 +67,7 @@ func (r *walkRun) sealBookmark(page *Page) error {
 	}
 	page.RowListResult = RowListAdded
 	for scope := bookmark.ScopeAll; scope <= bookmark.ScopeNone; scope++ {
-		if err := r.recorder.SetRows(list, r.token, &r.lastMerged, scope, r.defineSource); err != nil {
+		if err := r.recorder.SetRows(list, r.token, &r.lastMerged, scope, r.getDefinition); err != nil {
 			return err
 		}
 		text, err := r.engine.keys.SealBookmark(start, list.Encode(start))
@@ -125,6 +125,14 @@ func (w *openedWalk) predictReverse(end *merge.State) (token.Payload, error) {
 		return nil, err
 	}
 	return reversed.Encode(w.token.State.Reverse(reversed.Plan.GetMergePlan(), nil, end))
+}
+
+// getDefinition returns the stream of the source at index, which the prefetcher has already if the page has read it.
+func (r *walkRun) getDefinition(index int) *stream.Definition {
+	if definition := r.prefetcher.GetDefinition(index); definition != nil {
+		return definition
+	}
+	return r.defineSource(index)
 }
 
 func (w *openedWalk) defineSource(index int) *stream.Definition {

@@ -69,6 +69,12 @@ type Engine struct {
 
 type boundSource struct {
 	*Source
+	// index is that in Engine.sources.
+	index int
+	// noticeGroup is equal for the sources whose api.SourceMatching notices follow equally from their fields, and zero without notices.
+	noticeGroup int
+	// hasOwnNotices is true if a notice has another code than api.SourceMatching.
+	hasOwnNotices bool
 	capabilities  source.Capabilities
 	hasTimeRanges bool
 	// valueLister is nil unless the connector is one.
@@ -91,11 +97,14 @@ func New(options Options) (*Engine, error) {
 	engine := &Engine{keys: options.Keys, limiter: options.Limiter, sourcesByName: map[string]*boundSource{}}
 	engine.people, engine.termKeys = options.People, options.Keys.DeriveKeys(count.TermKeyPurpose, count.TermKeySize)
 	var inputs []plan.Input
+	var noticeGroups []*source.Capabilities
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}
 		bound.member = site.FindMember(configured.Connector)
 		bound.valueLister, _ = source.As[source.ValueLister](configured.Connector)
 		engine.hasValueListers = engine.hasValueListers || bound.valueLister != nil
+		bound.hasOwnNotices = slices.ContainsFunc(bound.capabilities.Notices, func(notice source.Notice) bool { return notice.Code != api.SourceMatching })
+		bound.index, bound.noticeGroup = len(engine.sources), findNoticeGroup(&noticeGroups, &bound.capabilities)
 		engine.sources = append(engine.sources, bound)
 		engine.sourcesByName[bound.Name] = bound
 		inputs = append(inputs, plan.Input{Name: bound.Name, Connector: bound.Connector})
@@ -106,6 +115,22 @@ func New(options Options) (*Engine, error) {
 		return nil, err
 	}
 	return engine, nil
+}
+
+// findSources returns the configured source of each of planned, or nil. Both are sorted, so most need no lookup.
+func (e *Engine) findSources(planned []plan.Source) []*boundSource {
+	found, nextIndex := make([]*boundSource, len(planned)), 0
+	for index := range planned {
+		if name := planned[index].Name; nextIndex < len(e.sources) && e.sources[nextIndex].Name == name {
+			found[index] = e.sources[nextIndex]
+		} else {
+			found[index] = e.sourcesByName[name]
+		}
+		if found[index] != nil {
+			nextIndex = found[index].index + 1
+		}
+	}
+	return found
 }
 
 // ListStaleSources returns the names of the sources whose settings the catalog lacks. It is empty without a catalog.

@@ -7,8 +7,7 @@ import "github.com/fedsearch/fedsearch/internal/engine/plan"
 
 // findUnguardedSources records the sources whose positions lack a guard in the token as it was opened.
 func (w *openedWalk) findUnguardedSources() {
-	for index := range w.token.Plan.Sources {
-		bound := w.engine.sourcesByName[w.token.Plan.Sources[index].Name]
+	for index, bound := range w.sources {
 		if bound != nil && w.token.State.Sources[index].HasRemainingRows() && w.lacksGuard(index, bound) {
 			w.unguardedIndexes = append(w.unguardedIndexes, index)
 		}

@@ -9,12 +9,27 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// matchingGroup holds the detail of the api.SourceMatching notice of the sources that get the same filter. Most sources of a
+// matchingGroup refers to the api.SourceMatching notice of the sources that get the same filter. Most sources of a
 // federation are in one group, so the query is divided once.
 type matchingGroup struct {
-	schema       query.Schema
-	capabilities *source.Capabilities
-	detail       string
+	schema      query.Schema
+	noticeGroup int
+	// noticeIndex is that of the notice, or -1 if the sources get none.
+	noticeIndex int
+}
+
+// findNoticeGroup returns boundSource.noticeGroup. known holds the capabilities of one source of each group.
+func findNoticeGroup(known *[]*source.Capabilities, capabilities *source.Capabilities) int {
+	if len(capabilities.Notices) == 0 {
+		return 0
+	}
+	index := slices.IndexFunc(*known, func(other *source.Capabilities) bool {
+		return other.ConjunctionsOnly == capabilities.ConjunctionsOnly && slices.Equal(other.Notices, capabilities.Notices)
+	})
+	if index < 0 {
+		index, *known = len(*known), append(*known, capabilities)
+	}
+	return index + 1
 }
 
 // listMatchingNotices returns one notice for each set of fields that some sources match by their own rules.
@@ -22,20 +37,29 @@ func (w *openedWalk) listMatchingNotices() (notices []api.SourceFailure) {
 	var groups []matchingGroup
 	for index, bound := range w.sources {
 		planned := &w.token.Plan.Sources[index]
-		if bound == nil || planned.IsEmpty || len(planned.Schema) == 0 || len(bound.capabilities.Notices) == 0 {
+		if bound == nil || planned.IsEmpty || len(planned.Schema) == 0 || bound.noticeGroup == 0 {
 			continue
 		}
 		groupIndex := slices.IndexFunc(groups, func(group matchingGroup) bool {
-			return group.capabilities.ConjunctionsOnly == bound.capabilities.ConjunctionsOnly &&
-				slices.Equal(group.schema, planned.Schema) && slices.Equal(group.capabilities.Notices, bound.capabilities.Notices)
+			return group.noticeGroup == bound.noticeGroup && (&group.schema[0] == &planned.Schema[0] || slices.Equal(group.schema, planned.Schema))
 		})
 		if groupIndex < 0 {
-			groupIndex = len(groups)
 			detail := describeMatching(w.token.Plan.Query, planned.Schema, &bound.capabilities)
-			groups = append(groups, matchingGroup{planned.Schema, &bound.capabilities, detail})
+			noticeIndex := slices.IndexFunc(notices, func(notice api.SourceFailure) bool { return notice.Detail == detail })
+			if noticeIndex < 0 && detail != "" {
+				noticeIndex = len(notices)
+				notices = append(notices, api.SourceFailure{Source: planned.Name, Code: api.SourceMatching, Detail: detail})
+				notices[noticeIndex].Sources = make([]string, 0, len(w.sources)-index)
+			}
+			groupIndex, groups = len(groups), append(groups, matchingGroup{planned.Schema, bound.noticeGroup, noticeIndex})
 		}
-		if detail := groups[groupIndex].detail; detail != "" {
-			notices = addMatchingSource(notices, planned.Name, detail)
+		if noticeIndex := groups[groupIndex].noticeIndex; noticeIndex >= 0 {
+			notices[noticeIndex].Sources = append(notices[noticeIndex].Sources, planned.Name)
+		}
+	}
+	for index := range notices {
+		if len(notices[index].Sources) == 1 {
+			notices[index].Sources = nil
 		}
 	}
 	return notices
@@ -55,15 +79,6 @@ func describeMatching(parsed *query.Query, schema query.Schema, capabilities *so
 		return ""
 	}
 	return "the source matched " + strings.Join(names, ", ") + " by its own rules, which may miss markup and other spellings"
-}
-
-func addMatchingSource(notices []api.SourceFailure, name, detail string) []api.SourceFailure {
-	index := slices.IndexFunc(notices, func(notice api.SourceFailure) bool { return notice.Detail == detail })
-	if index < 0 {
-		return append(notices, api.SourceFailure{Source: name, Code: api.SourceMatching, Detail: detail})
-	}
-	notices[index].Sources = append(notices[index].ListSources(), name)
-	return notices
 }
 
 func listQueryNotices(parsed *query.Query) (notices []api.SourceFailure) {

@@ -10,7 +10,7 @@ import (
 func (w *openedWalk) listNotices() (notices []api.SourceFailure) {
 	for index, bound := range w.sources {
 		planned := &w.token.Plan.Sources[index]
-		if bound == nil || planned.IsEmpty {
+		if bound == nil || !bound.hasOwnNotices || planned.IsEmpty {
 			continue
 		}
 		for _, notice := range bound.capabilities.Notices {

@@ -28,7 +28,7 @@ type openedWalk struct {
 	knownFailure *merge.SourceError
 	// earlierFailures is nil unless the page is merged again because of errWithheldRows. It holds the failures of the first run.
 	earlierFailures map[int]*source.Error
-	// sources is parallel to the plan's sources, with nil for one that is no longer configured.
+	// sources is parallel to the plan's sources, with nil for one that is no longer configured. authorize also clears the caller's endedSources.
 	sources []*boundSource
 	// sourceNames is parallel to them too, and is shared by the pages of the request.
 	sourceNames []string
@@ -64,6 +64,7 @@ func (w *openedWalk) openRequest(request *api.SearchRequest, acceptsCheckpoint b
 	isChanged := true
 	if request.PageToken == "" {
 		if w.token, err = w.createToken(request); err == nil {
+			w.sources = w.engine.findSources(w.token.Plan.Sources)
 			w.findUnguardedSources()
 		}
 		if err == nil && request.StartTime != "" {
@@ -296,7 +297,7 @@ func (w *openedWalk) open() (err error) {
 		return newInvalidTokenProblem(err)
 	}
 	w.token.Plan.Query = w.termReport.addTerms(w.token.Plan.Query)
-	w.sourceNames = w.token.Plan.ListSourceNames()
+	w.sources, w.sourceNames = w.engine.findSources(w.token.Plan.Sources), w.token.Plan.ListSourceNames()
 	w.resetFormatPins()
 	if w.token.Bookmark != nil {
 		w.text = w.token.Bookmark.StartText
@@ -329,11 +330,9 @@ func (w *openedWalk) sealToken(sealed *token.Token, state *merge.State) (string,
 // authorize binds the plan's sources to the configured ones. A token is not a credential, so this runs on every page.
 func (w *openedWalk) authorize() error {
 	planned := w.token.Plan.Sources
-	w.sources = make([]*boundSource, len(planned))
 	var forbidden []api.SourceFailure
 	for index := range planned {
 		name := planned[index].Name
-		w.sources[index] = w.engine.sourcesByName[name]
 		if w.sources[index] == nil || slices.Contains(w.caller.endedSources, name) {
 			w.sources[index] = nil
 			continue
@@ -343,7 +342,7 @@ func (w *openedWalk) authorize() error {
 		planned[index].IsRemote = w.sources[index].capabilities.AppliesWholeFilter
 		planned[index].HasLostRanges = !w.sources[index].capabilities.AllowsRanges()
 		if planned[index].IsFiltered {
-			planned[index].MaxLimit = w.sources[index].Connector.Capabilities().MaxLimit
+			planned[index].MaxLimit = w.sources[index].capabilities.MaxLimit
 		}
 		if w.token.State.Sources[index].Status != merge.Dropped && !w.caller.canRead(name) {
 			forbidden = append(forbidden, newForbiddenFailure(name))

@@ -33,8 +33,8 @@ func (w *openedWalk) adoptPageSizes() bool {
 	var indexes []int
 	walkPlan := w.token.Plan
 	for index := range walkPlan.Sources {
-		planned, state := &walkPlan.Sources[index], &w.token.State.Sources[index]
-		if bound := w.engine.sourcesByName[planned.Name]; bound != nil && walkPlan.AdoptPageSize(index, &bound.capabilities) {
+		state := &w.token.State.Sources[index]
+		if bound := w.sources[index]; bound != nil && walkPlan.AdoptPageSize(index, &bound.capabilities) {
 			state.Continuation.Hint, state.IsStalled = "", false
 			indexes = append(indexes, index)
 		}
@@ -53,7 +53,7 @@ func (w *openedWalk) adoptFileLimits() (isChanged bool) {
 	}
 	walkPlan, limitByIndex := w.token.Plan, map[int]plan.ContentLimits{}
 	for index := range walkPlan.Sources {
-		if bound := w.engine.sourcesByName[walkPlan.Sources[index].Name]; bound != nil {
+		if bound := w.sources[index]; bound != nil {
 			if limit := walkPlan.FindMissingLimits(index, bound.Connector, bound.capabilities.FileLimit); limit != (plan.ContentLimits{}) {
 				limitByIndex[index] = limit
 			}

@@ -210,24 +210,46 @@ func parseTimeJSON(value []byte) (t time.Time, ok bool, err error) {
 
 // AppendFields appends the row without its id as a JSON object: on one line, in valid UTF-8, values unchanged.
 func (r *Record) AppendFields(buffer []byte) []byte {
+	// Nearly every row needs no repair, and one test of the result is several times faster than one of each member.
+	if copied := r.appendMembers(buffer, appendPlainName, appendJoinedLines); utf8.Valid(copied[len(buffer):]) {
+		return copied
+	}
+	return r.appendMembers(buffer, appendName, appendRepairedValue)
+}
+
+func (r *Record) appendMembers(buffer []byte, appendName, appendValue func(buffer, text []byte) []byte) []byte {
 	buffer = append(buffer, '{')
-	for index, member := range r.Members {
+	for index := range r.Members {
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = append(AppendString(buffer, string(member.Name)), ':')
-		buffer = appendValue(buffer, member.Value)
+		member := &r.Members[index]
+		buffer = appendValue(append(appendName(buffer, member.Name), ':'), member.Value)
 	}
 	return append(buffer, '}')
 }
 
-// appendValue appends valid JSON text without its line breaks, which can only be white space between tokens.
-func appendValue(buffer, value []byte) []byte {
-	isContainer := value[0] == '{' || value[0] == '['
-	hasLineBreak := isContainer && (bytes.IndexByte(value, '\n') >= 0 || bytes.IndexByte(value, '\r') >= 0)
-	if !hasLineBreak && utf8.Valid(value) {
-		return append(buffer, value...)
+func appendName(buffer, name []byte) []byte { return AppendString(buffer, string(name)) }
+
+// appendPlainName is appendName for a name that is valid UTF-8.
+func appendPlainName(buffer, name []byte) []byte {
+	if skipPlainName(name, 0) < len(name) {
+		return appendName(buffer, name)
 	}
+	return append(append(append(buffer, '"'), name...), '"')
+}
+
+// appendJoinedLines is appendRepairedValue for a value that is valid UTF-8.
+func appendJoinedLines(buffer, value []byte) []byte {
+	isContainer := value[0] == '{' || value[0] == '['
+	if isContainer && (bytes.IndexByte(value, '\n') >= 0 || bytes.IndexByte(value, '\r') >= 0) {
+		return appendRepairedValue(buffer, value)
+	}
+	return append(buffer, value...)
+}
+
+// appendRepairedValue appends JSON text as valid UTF-8 and without its line breaks, which can only be white space between tokens.
+func appendRepairedValue(buffer, value []byte) []byte {
 	for _, character := range string(value) {
 		if character != '\n' && character != '\r' {
 			buffer = utf8.AppendRune(buffer, character)

@@ -18,8 +18,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// waitingSourceBytes is the memory of one source's plan, two states and demand in a page that is not admitted yet.
-const waitingSourceBytes = 1 << 10
+// waitingSourceBytes is the memory of one source's plan, two states and worker in a page that is not admitted yet.
+const waitingSourceBytes = 2 << 10
 
 // exportLinger is how long the demand of an export waits for those of the site's other sources, unless the merge needs it.
 const exportLinger = 10 * time.Millisecond
@@ -54,8 +54,6 @@ type Prefetcher struct {
 	cancel  context.CancelFunc
 	// dispatcher sends the demands of the sources behind gateways.
 	dispatcher *site.Dispatcher
-	// firstDemands holds the demands until the page is admitted, so that a queued page holds little.
-	firstDemands []indexedDemand
 	// workers is indexed by source. demanded lists the workers in the order of their first demands.
 	workers, demanded []*worker
 	// slowestLatency is the greatest typical latency of the sources that the first forecast asked.
@@ -79,11 +77,6 @@ type Prefetcher struct {
 	isPastScanLimit bool
 }
 
-type indexedDemand struct {
-	index  int
-	demand iterator.Demand
-}
-
 // New returns a Prefetcher whose requests end with ctx or with Stop.
 func New(ctx context.Context, options Options) *Prefetcher {
 	ctx, cancel := context.WithCancel(ctx)
@@ -101,25 +94,23 @@ func New(ctx context.Context, options Options) *Prefetcher {
 
 // AddDemand implements iterator.BatchReader. The first demands are held back until ReadBatch, and then admitted together.
 func (p *Prefetcher) AddDemand(index int, demand iterator.Demand) {
-	if p.lease == nil {
-		p.firstDemands = append(p.firstDemands, indexedDemand{index, demand})
-		return
-	}
 	current := p.workers[index]
-	if current == nil {
+	isNew := current == nil
+	if isNew {
 		current = newWorker(p, index)
 		p.workers[index] = current
 		p.demanded = append(p.demanded, current)
 	}
 	p.mutex.Lock()
 	current.demands = append(current.demands, demand)
-	hasStep := current.claimStep()
 	p.mutex.Unlock()
-	if hasStep && current.remote != nil {
-		go current.run()
-	} else if hasStep {
-		current.run()
+	if p.lease == nil {
+		return
 	}
+	if isNew {
+		current.openStream()
+	}
+	current.startDirectly()
 }
 
 // FlushDemands implements iterator.BatchReader.
@@ -190,23 +181,27 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	}
 	p.lease = lease
 	p.usage = limiter.NewUsage(lease, limiter.PageOverheadBytes)
-	for _, first := range p.firstDemands {
-		p.AddDemand(first.index, first.demand)
+	for _, current := range p.demanded {
+		current.openStream()
+		current.startDirectly()
 	}
 	return p.usage, nil
 }
 
 // estimateFirstDemands also returns the memory of long filters and the row sizes that are still a guess, and sets slowestLatency.
 func (p *Prefetcher) estimateFirstDemands() (total cost, filterBytes int64, unmeasured []*RowSize) {
-	for _, first := range p.firstDemands {
-		if opened, err := p.options.OpenSource(first.index); err == nil {
-			if !opened.RowSize.isMeasured() {
-				unmeasured = append(unmeasured, opened.RowSize)
-			}
-			total = total.add(opened.estimateCost(opened.Definition.EstimateRows(first.demand.MinRowCount)))
-			filterBytes += opened.Definition.EstimateFilterBytes()
-			p.slowestLatency = max(p.slowestLatency, opened.Policy.GetLatency())
+	for _, current := range p.demanded {
+		if current.failure != nil {
+			continue
 		}
+		if !current.RowSize.isMeasured() {
+			unmeasured = append(unmeasured, current.RowSize)
+		}
+		for _, demand := range current.demands {
+			total = total.add(current.estimateCost(current.Definition.EstimateRows(demand.MinRowCount)))
+		}
+		filterBytes += current.Definition.EstimateFilterBytes()
+		p.slowestLatency = max(p.slowestLatency, current.Policy.GetLatency())
 	}
 	return total, filterBytes, unmeasured
 }
@@ -245,6 +240,14 @@ func (p *Prefetcher) ReleaseRows(page *merge.Page) {
 	p.consumedBytes = 0
 	p.hasPausedWorker = true // The bound on queued batches also pauses a worker.
 	p.resumeWorkers()
+}
+
+// GetDefinition returns the stream of the source at index if it has had a demand, and otherwise nil.
+func (p *Prefetcher) GetDefinition(index int) *stream.Definition {
+	if p.workers[index] == nil {
+		return nil
+	}
+	return p.workers[index].Definition
 }
 
 // GetRequestCount returns the number of source requests so far, without retries and hedges.

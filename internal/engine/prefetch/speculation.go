@@ -50,15 +50,15 @@ func (p *Prefetcher) divideExportShare() (leaseBytes int64) {
 	meanReplyBytes := float64((share-leaseBytes)/int64(max(len(active), 1))-requestOverheadBytes) / exportRepliesPerSource
 	var totalLatency time.Duration
 	for _, current := range active {
-		totalLatency += current.policy.GetLatency()
+		totalLatency += current.Policy.GetLatency()
 	}
 	for _, current := range active {
 		weight := 1.0
-		if latency := current.policy.GetLatency(); latency > 0 && totalLatency > 0 {
+		if latency := current.Policy.GetLatency(); latency > 0 && totalLatency > 0 {
 			weight = (1 + float64(latency)*float64(len(active))/float64(totalLatency)) / 2
 		}
 		current.exportReplyBytes = int64(weight * meanReplyBytes)
-		replyBytes := min(current.exportReplyBytes, current.footprint.estimateCost(int64(current.maxPageSize)).heldBytes)
+		replyBytes := min(current.exportReplyBytes, current.estimateCost(int64(current.Definition.Capabilities.MaxPageSize)).heldBytes)
 		heldBytes := current.countBatchBytes() + max(current.stepBytes, replyBytes+requestOverheadBytes)
 		leaseBytes += max(int64(exportRepliesPerSource*float64(replyBytes))+requestOverheadBytes, minExportSourceBytes, heldBytes)
 	}
@@ -71,10 +71,10 @@ func (w *worker) getExportReplyBytes() int64 { return max(w.exportReplyBytes, mi
 // fitExportDemand limits demand to the rows that the export has memory for. An export consumes every row in the end, so within that
 // limit it asks for a full reply, also where the merge has asked for less so far.
 func (w *worker) fitExportDemand(demand iterator.Demand) iterator.Demand {
-	rowBytes := w.footprint.RowSize.GetBytes() + stream.RowOverheadBytes + stream.MatchOverheadBytes
+	rowBytes := w.RowSize.GetBytes() + stream.RowOverheadBytes + stream.MatchOverheadBytes
 	if w.lastBatch.rowCount > 0 {
 		rowBytes = w.lastBatch.heldBytes/w.lastBatch.rowCount + 1
-		demand.MinRowCount = max(demand.MinRowCount, w.finished.rowCount+int64(w.maxPageSize))
+		demand.MinRowCount = max(demand.MinRowCount, w.finished.rowCount+int64(w.Definition.Capabilities.MaxPageSize))
 	}
 	maxRows := w.finished.rowCount + max(w.getExportReplyBytes()/rowBytes, 1)
 	demand.MinRowCount = min(demand.MinRowCount, maxRows)

@@ -32,12 +32,9 @@ type batchSource interface {
 type worker struct {
 	prefetcher *Prefetcher
 	// ctx attributes the work to this source in the page's profile.
-	ctx         context.Context //nolint:containedctx // A worker lives for one request, and continues on several goroutines.
-	index       int
-	policy      *scheduler.Policy
-	footprint   Footprint
-	hasTimedOut bool
-	maxPageSize int
+	ctx   context.Context //nolint:containedctx // A worker lives for one request, and continues on several goroutines.
+	index int
+	Source
 	// stream is remote if the source is behind a gateway, and otherwise local.
 	stream batchSource
 	local  *stream.Poller
@@ -75,35 +72,49 @@ type worker struct {
 	exportReplyBytes       int64
 }
 
+// newWorker returns a worker without a stream, so that a page holds little until it is admitted.
 func newWorker(prefetcher *Prefetcher, index int) *worker {
-	created := &worker{prefetcher: prefetcher, index: index, needed: make(chan struct{}), ctx: prefetcher.ctx}
-	if names := prefetcher.options.SourceNames; names != nil {
-		created.ctx = profile.WithSource(prefetcher.ctx, names[index])
-	}
-	opened, err := prefetcher.options.OpenSource(index)
-	if err != nil {
+	created := &worker{prefetcher: prefetcher, index: index}
+	var err *source.Error
+	if created.Source, err = prefetcher.options.OpenSource(index); err != nil {
 		created.failure = err
-		return created
-	}
-	// Each request encodes the filter, so its memory stays reserved.
-	created.failure = prefetcher.usage.Reserve(opened.Definition.EstimateFilterBytes())
-	created.maxPageSize = opened.Definition.Capabilities.MaxPageSize
-	created.policy = opened.Policy
-	created.footprint = opened.Footprint
-	created.hasTimedOut = opened.HasTimedOut
-	switch {
-	case created.failure != nil:
-	case site.FindMember(opened.Definition.Connector) != nil:
-		created.remote = prefetcher.dispatcher.NewReader(site.ReaderOptions{
-			Definition: opened.Definition, Start: opened.Start, Account: created, Policy: opened.Policy, HasTimedOut: opened.HasTimedOut,
-			Profile: profile.FromContext(created.ctx),
-		})
-		created.stream = created.remote
-	default:
-		created.local, created.failure = stream.NewPoller(opened.Definition, created, created, opened.Start)
-		created.stream = created.local
 	}
 	return created
+}
+
+// openStream follows the admission of the page, and precedes the first step.
+func (w *worker) openStream() {
+	prefetcher := w.prefetcher
+	w.needed, w.ctx = make(chan struct{}), prefetcher.ctx
+	if names := prefetcher.options.SourceNames; names != nil {
+		w.ctx = profile.WithSource(prefetcher.ctx, names[w.index])
+	}
+	if w.failure == nil { // Each request encodes the filter, so its memory stays reserved.
+		w.failure = prefetcher.usage.Reserve(w.Definition.EstimateFilterBytes())
+	}
+	switch {
+	case w.failure != nil:
+	case site.FindMember(w.Definition.Connector) != nil:
+		w.remote = prefetcher.dispatcher.NewReader(site.ReaderOptions{
+			Definition: w.Definition, Start: w.Start, Account: w, Policy: w.Policy, HasTimedOut: w.HasTimedOut, Profile: profile.FromContext(w.ctx),
+		})
+		w.stream = w.remote
+	default:
+		w.local, w.failure = stream.NewPoller(w.Definition, w, w, w.Start)
+		w.stream = w.local
+	}
+}
+
+// startDirectly is start for a caller without the mutex. It plans the reads of the step on the calling goroutine.
+func (w *worker) startDirectly() {
+	w.prefetcher.mutex.Lock()
+	hasStep := w.claimStep()
+	w.prefetcher.mutex.Unlock()
+	if hasStep && w.remote != nil {
+		go w.run()
+	} else if hasStep {
+		w.run()
+	}
 }
 
 // start runs the stream if it has a step to take. The caller holds the mutex.
@@ -145,7 +156,7 @@ func (w *worker) beginStep() (demand iterator.Demand, hasStep bool) {
 	if !hasStep || len(w.batches) >= maxQueuedBatches || w.hasReachedScanLimit() || w.isFarEnoughAhead() {
 		return iterator.Demand{}, false
 	}
-	step := w.footprint.estimateCost(w.stream.EstimateNextRows(demand))
+	step := w.estimateCost(w.stream.EstimateNextRows(demand))
 	held := w.limitStepBytes(step.heldBytes)
 	if !w.prefetcher.reserve(held, w.isNeeded()) {
 		if w.isNeeded() {
@@ -237,9 +248,9 @@ func (w *worker) readBatch() (batch *iterator.Batch, err error) {
 	}
 	if batch != nil {
 		profile.FromContext(w.ctx).AddRows(batch.RowCount)
-		w.footprint.RowSize.addBatch(batch)
+		w.RowSize.addBatch(batch)
 	} else if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !errors.As(err, new(*stream.TransportError)) {
-		w.policy.RecordFailure(failure.Code) // The policy has counted the failures of requests.
+		w.Policy.RecordFailure(failure.Code) // The policy has counted the failures of requests.
 	}
 	return batch, err
 }
@@ -251,7 +262,7 @@ func (w *worker) checkWaitDuration() error {
 	if options.IsExport || w.failure != nil || len(w.batches) > 0 || options.AllowIncomplete && !w.hasAdvanced {
 		return nil
 	}
-	maxWait := w.policy.GetMaxPageWait(options.AllowIncomplete)
+	maxWait := w.Policy.GetMaxPageWait(options.AllowIncomplete)
 	if w.waitDuration < maxWait {
 		return nil
 	}
@@ -263,7 +274,7 @@ func (w *worker) checkWaitDuration() error {
 		advice = "; allow_incomplete keeps the progress of its scan, and an export waits for as long as it takes"
 	}
 	w.failure = source.Errorf(api.SourceTimeout, "the page has waited over %v for the replies of this source%s", maxWait, advice)
-	w.policy.RecordFailure(api.SourceTimeout)
+	w.Policy.RecordFailure(api.SourceTimeout)
 	return w.failure
 }
 
@@ -331,24 +342,24 @@ func (w *worker) dropDeliveredFields() {
 	}
 }
 
-// Start implements stream.Starter.
-func (w *worker) Start(ctx context.Context, request stream.Request, task scheduler.Task) {
+// StartRequest implements stream.Starter.
+func (w *worker) StartRequest(ctx context.Context, request stream.Request, task scheduler.Task) {
 	prefetcher := w.prefetcher
 	prefetcher.mutex.Lock()
 	prefetcher.requestCount++
 	class := w.class
 	isFollowUp := w.finished.rowCount > 0
 	prefetcher.mutex.Unlock()
-	w.policy.Start(ctx, scheduler.Call{
+	w.Policy.Start(ctx, scheduler.Call{
 		Caller: prefetcher.options.CallerID, Class: class, IsFollowUp: isFollowUp, Needed: w.needed,
-		Sequence: request.Sequence, ExpectedBytes: request.RowCount * int(w.footprint.RowSize.GetBytes()),
-		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.hasTimedOut,
-		Slack: max(prefetcher.slowestLatency-w.policy.GetLatency(), 0),
+		Sequence: request.Sequence, ExpectedBytes: request.RowCount * int(w.RowSize.GetBytes()),
+		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.HasTimedOut,
+		Slack: max(prefetcher.slowestLatency-w.Policy.GetLatency(), 0),
 	}, task)
 }
 
 // RecordReply implements stream.Starter.
-func (w *worker) RecordReply(reply *stream.Reply) { w.footprint.RowSize.raiseGuess(reply.MeanRowBytes) }
+func (w *worker) RecordReply(reply *stream.Reply) { w.RowSize.raiseGuess(reply.MeanRowBytes) }
 
 // CountRequest implements site.Account.
 func (w *worker) CountRequest() {

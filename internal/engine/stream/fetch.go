@@ -47,8 +47,8 @@ type Transport interface {
 // Starter decides when the requests of a Poller are sent.
 type Starter interface {
 	Account
-	// Start is Transport.Execute with a callback. The values of task are of type *Reply. It must not wait for the reply.
-	Start(ctx context.Context, request Request, task scheduler.Task)
+	// StartRequest is Transport.Execute with a callback. The values of task are of type *Reply. It must not wait for the reply.
+	StartRequest(ctx context.Context, request Request, task scheduler.Task)
 	// RecordReply is called with the reply to each request.
 	RecordReply(reply *Reply)
 }
@@ -87,7 +87,7 @@ type fetch struct {
 
 func (f *fetch) send() {
 	c := f.call
-	c.poller.starter.Start(c.ctx, Request{Sequence: c.sequence, RowCount: estimateRowCount(f.read)}, f)
+	c.poller.starter.StartRequest(c.ctx, Request{Sequence: c.sequence, RowCount: estimateRowCount(f.read)}, f)
 }
 
 // Attempt implements scheduler.Task.

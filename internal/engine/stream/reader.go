@@ -41,7 +41,7 @@ func (r *Reader) Next(ctx context.Context, demand iterator.Demand) (*iterator.Ba
 // blockingStarter executes the read that the stream waits for on the calling goroutine, and each other on one of its own.
 type blockingStarter struct{ Transport }
 
-func (s blockingStarter) Start(ctx context.Context, request Request, task scheduler.Task) {
+func (s blockingStarter) StartRequest(ctx context.Context, request Request, task scheduler.Task) {
 	if request.Sequence == 0 {
 		task.Complete(s.execute(ctx, request, task))
 		return

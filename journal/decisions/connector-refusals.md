@@ -48,3 +48,8 @@ Graph gives one error for mailboxes that are on-premises, inactive or unlicensed
 would block the source, and a row for each in every search, which was tried, would give a hybrid tenant thousands and shift stored walks. So a
 mailbox has a row if the query names it or reads `unsearchable`, or if the directory says that Graph should serve it. Every page carries a notice.
 A passing refusal of a synchronized or a shared mailbox cannot be told from a permanent one, and is covered only by that notice.
+
+## A closed index of OpenSearch
+A closed index under a pattern still refuses its source, and the failure names it. A row that stands for it, as for a mailbox, was weighed on paper and not built. The documents of all indexes share one order, so
+an index has no position of its own, and the row could only come at one end of the walk. An index that closes after that end would lose its documents with no sign, unless each position held the set of closed
+indexes and the page was refused on a change. That is today's refusal again. Excluding the index in `index` searches the others, and the scope of each manifest then states the exclusion.

@@ -44,7 +44,7 @@ func findGrantFault(list namepattern.List, entry namepattern.Entry, sourceNames 
 	case !strings.Contains(entry.Pattern, "[!"):
 		return ""
 	}
-	// Releases up to dfc307c read the ! as a member of the class, so an upgrade would widen a stored grant.
+	// Releases up to 0.4.0 read the ! as a member of the class, so an upgrade would widen a stored grant.
 	for _, name := range sourceNames {
 		matchesLiterally := func(other namepattern.Entry) bool {
 			isMatch, _ := path.Match(other.Pattern, name) // A malformed pattern matches nothing.

@@ -11,7 +11,7 @@ var (
 	// scopeAddressPattern matches a scope up to the server's address, which is the last text of that form. A bucket without a path is
 	// named by its host, which is not matched.
 	scopeAddressPattern = regexp.MustCompile(`(?s)^(.*)(?: on [^ ;]+(?:;|$|, without the rows )| the bucket [^ /;]+/)`)
-	// excludedFoldersPattern matches exclude_folders of an IMAP source, which dfc307c and earlier releases did not sort.
+	// excludedFoldersPattern matches exclude_folders of an IMAP source, which version 0.4.0 and earlier did not sort.
 	excludedFoldersPattern = regexp.MustCompile(`, except (.+?), of `)
 	// graphMailboxesPattern matches variables.mailbox in the description of the preset graph_mail.
 	graphMailboxesPattern = regexp.MustCompile(`(?s)^the messages of the mailboxes (.+), without archive mailboxes `)

@@ -2,7 +2,7 @@ package export
 
 import "regexp"
 
-// requestPathPattern matches the request path in the scope of a REST source without a description, as d9fd47e2 and earlier
+// requestPathPattern matches the request path in the scope of a REST source without a description, as 0.6.0 and earlier
 // releases state it. Any part of it can be a credential. web/static/assets/model/export/manifest.js has the same rules.
 var requestPathPattern = regexp.MustCompile(`^the rows of /\S*`)
 

@@ -201,7 +201,7 @@ func removeOptionalMembers(encoded []byte, configuredScope string) []byte {
 	description := &reply.Upstream
 	description.MarkerPageSize, description.MaxFileMemoryBytes, description.FileLimit = 0, 0, nil
 	description.removeLaterAdditions()
-	// Releases up to dfc307c state no hash of an IMAP source's mailboxes, and do not sort its excluded folders.
+	// Releases up to 0.4.0 state no hash of an IMAP source's mailboxes, and do not sort its excluded folders.
 	if slices.Equal(sortWords(mailboxListHashPattern.ReplaceAllString(description.Scope, "")), sortWords(configuredScope)) {
 		description.Scope = configuredScope
 	}

@@ -35,7 +35,7 @@ var (
 	restPathPattern      = regexp.MustCompile(`^the rows of \S+( \(list | on )`)
 )
 
-// removeLaterAdditions removes what differs in an entry of d9fd47e2. The scope keeps the hash of its mailboxes.
+// removeLaterAdditions removes what differs in an entry of version 0.6.0. The scope keeps the hash of its mailboxes.
 func (d *GatewayDescription) removeLaterAdditions() {
 	d.Scope, d.ClosedFields = mailboxNamesPattern.ReplaceAllString(d.Scope, "$1"), nil
 	d.Scope = restPathPattern.ReplaceAllString(restAdditionsPattern.ReplaceAllString(d.Scope, ""), "the rows of the API$1")
@@ -53,7 +53,7 @@ func (d *GatewayDescription) removeLaterAdditions() {
 	}
 }
 
-// removeContract returns an encoded GatewayDescribeReply without the declarations that an entry of d9fd47e2 lacks, or nil.
+// removeContract returns an encoded GatewayDescribeReply without the declarations that an entry of version 0.6.0 lacks, or nil.
 func removeContract(encoded []byte) []byte {
 	return editDescription(encoded, func(d *GatewayDescription) { d.NullKeys, d.IsUnverified = "", false })
 }

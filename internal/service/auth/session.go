@@ -90,7 +90,7 @@ func (o *OIDC) hasAllGrantedGroups(session *user) bool {
 	case session.GrantDigest != nil:
 		return slices.Equal(session.GrantDigest, o.grantDigest)
 	}
-	// Release 311a144 stored the granted groups without a digest. No omitted group matters if they give every granted source.
+	// Release 0.3.0 stored the granted groups without a digest. No omitted group matters if they give every granted source.
 	canRead := o.buildIdentity(*session).CanRead
 	for _, grantedNames := range o.grants {
 		for name := range grantedNames {

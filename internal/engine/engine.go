@@ -80,6 +80,7 @@ type boundSource struct {
 	// valueLister is nil unless the connector is one.
 	valueLister source.ValueLister
 	rowSize     prefetch.RowSize
+	fallbacks   fallbackHistory
 	// member is nil unless the source is behind a gateway.
 	member *site.Member
 }

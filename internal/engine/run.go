@@ -129,6 +129,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	if definition.Capabilities.ReportsStreamFormat {
 		definition.FormatPin = &w.formatPins[index]
 	}
+	definition.FallbackPolicy = fallbackPolicy{walk: w, source: bound}
 	if w.scopeLogs != nil {
 		definition.ScopeLog = &w.scopeLogs[index]
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -39,6 +40,7 @@ type tracedRequest struct {
 	byteCount  int
 	hasNext    bool
 	isAnswered bool
+	isExpired  bool
 }
 
 // pageTrace collects the requests of the page in progress.
@@ -63,6 +65,8 @@ func (s *tracedSource) FetchPage(ctx context.Context, request source.PageRequest
 		return yield(row)
 	})
 	traced.end, traced.hasNext, traced.isAnswered = time.Since(s.trace.start), next.Valid, err == nil
+	failure, isFailure := errors.AsType[*source.Error](err)
+	traced.isExpired = isFailure && failure.Code == api.SourceCursorExpired
 	s.trace.mutex.Lock()
 	defer s.trace.mutex.Unlock()
 	s.trace.requests = append(s.trace.requests, traced)
@@ -76,6 +80,10 @@ func (p *pageTrace) findCause(latency time.Duration) (string, *tracedSource) {
 	for _, each := range p.requests {
 		switch {
 		case each.source != last:
+		case each.isExpired:
+			return "expired cursor", last
+		case each.hasNext && each.rowCount == 0:
+			return "empty reply", last
 		case each.hasNext && each.rowCount < each.Limit:
 			return "short reply", last
 		case each.start > 0:
@@ -93,7 +101,7 @@ func (p *pageTrace) findCause(latency time.Duration) (string, *tracedSource) {
 func (p *pageTrace) format(selected *tracedSource) string {
 	lines := []string{fmt.Sprintf("%d requests; %s", len(p.requests), selected.settings)}
 	for _, each := range p.requests {
-		if each.source == selected || len(p.requests) < 20 {
+		if each.source == selected || len(p.requests) < 5 {
 			lines = append(lines, fmt.Sprintf("  %v to %v %s: %v, order %s, cursor %q, limit %d: %d rows, next %t",
 				each.start, each.end, each.source.Name, each.Filter, each.Order, each.Cursor.Value, each.Limit, each.rowCount, each.hasNext))
 		}
@@ -161,11 +169,20 @@ func (c pageCosts) getRoundTrips() (mean, p99 float64) {
 	return mean, counts[len(c)*99/100]
 }
 
+func (c pageCosts) getFloorRatioP99() float64 {
+	ratios := make([]float64, len(c))
+	for index, page := range c {
+		ratios[index] = float64(page.latency) / float64(page.floor.Duration)
+	}
+	slices.Sort(ratios)
+	return ratios[len(c)*99/100]
+}
+
 func (c pageCosts) String() string {
 	pageCount, total := float64(len(c)), c.sumCounts()
 	mean, p99 := c.getRoundTrips()
-	text := fmt.Sprintf("%d pages, %.2f%% late; %.2f%% above one round trip, mean %.2f, p99 %.2f; %.1f requests a page (plain reader %.1f), %.2f rows for each needed",
-		len(c), 100*c.getLateShare(), 100*c.getSlowShare(), mean, p99, float64(total.requestCount)/pageCount, float64(total.floor.RequestCount)/pageCount, c.getRowsPerNeeded())
+	text := fmt.Sprintf("%d pages, p99 %.2f times the floor, %.2f%% late; %.2f%% above one round trip, mean %.2f, p99 %.2f; %.1f requests a page (plain reader %.1f), %.2f rows for each needed",
+		len(c), c.getFloorRatioP99(), 100*c.getLateShare(), 100*c.getSlowShare(), mean, p99, float64(total.requestCount)/pageCount, float64(total.floor.RequestCount)/pageCount, c.getRowsPerNeeded())
 	causeCounts := map[string]float64{}
 	for _, page := range c {
 		causeCounts[page.cause]++
@@ -179,9 +196,10 @@ func (c pageCosts) String() string {
 
 // simulatedFederation is an engine over simulated sources, on a fake clock.
 type simulatedFederation struct {
-	node   *Engine
-	oracle *oracle.Oracle
-	trace  pageTrace
+	node    *Engine
+	oracle  *oracle.Oracle
+	trace   pageTrace
+	sources []*memsource.Connector
 }
 
 func openSimulatedFederation(t *testing.T, sources *federation.Federation) *simulatedFederation {
@@ -192,6 +210,7 @@ func openSimulatedFederation(t *testing.T, sources *federation.Federation) *simu
 		settings := &sources.Sources[index]
 		connector, err := memsource.Open(settings)
 		require.NoError(t, err)
+		opened.sources = append(opened.sources, connector)
 		rows := &settings.Dataset
 		bound = append(bound, newEngineSource(settings.Name, &tracedSource{
 			Connector: connector, trace: &opened.trace, isSeekable: settings.GetClass() == federation.ClassSeekable,
@@ -211,37 +230,64 @@ func openSimulatedFederation(t *testing.T, sources *federation.Federation) *simu
 	return opened
 }
 
-// measureWalk checks and measures up to pageCount pages of searched. A time order goes on to a row, which shows how far it has read.
-func (f *simulatedFederation) measureWalk(t *testing.T, searched simscenario.Search, pageCount int) (costs pageCosts) {
+// simulatedWalk is the position of a search, for the engine and for the oracle.
+type simulatedWalk struct {
+	federation *simulatedFederation
+	searched   simscenario.Search
+	compiled   *oracle.Search
+	state      oracle.State
+	pageToken  string
+	pageIndex  int
+	// isScanning is true if the last page of a time order has not shown how far it has read.
+	isScanning bool
+	// isSeeking is true while the pages are only checked.
+	isSeeking bool
+}
+
+func (f *simulatedFederation) startWalk(t *testing.T, searched simscenario.Search) *simulatedWalk {
 	t.Helper()
 	compiled, err := f.oracle.Compile(searched.Definition)
 	require.NoError(t, err)
-	state, pageToken := compiled.NewState(), ""
-	isScanning := false
-	for pageIndex := 0; pageIndex == 0 || isScanning || pageIndex < pageCount && pageToken != ""; pageIndex++ {
-		request := searched.BuildRequest(pageToken)
-		request.PageSize = &searched.PageSize
-		f.trace.start, f.trace.requests = time.Now(), nil
-		page := requirePage(t, f.node, *request)
-		cost := pageCost{index: pageIndex, pageSize: searched.PageSize, latency: time.Since(f.trace.start), sourceCount: int64(page.SourceCount)}
-		synctest.Wait()
-		reply, sourceNames := &apiclient.Reply{Page: &apiclient.Page{PageInfo: page.PageInfo}}, map[string]bool{}
-		for _, row := range page.Rows {
-			reply.Page.Rows = append(reply.Page.Rows, apiclient.Row{Source: row.Source, ID: row.ID, FieldsDigest: apiclient.DigestFields(row.Fields), MayRepeat: row.MayRepeat, Late: row.Late})
-			sourceNames[row.Source] = true
-		}
-		next, violation := compiled.CheckReply(state, request, reply)
-		require.Nil(t, violation, "%+v", searched)
-		cost.floor = compiled.ComputePageFloor(state, next)
-		cost.neededRowCount = next.NeededRowCount - state.NeededRowCount
-		cost.deliveringCount = int64(len(sourceNames))
-		f.addTrace(t, searched, &cost)
-		costs = append(costs, cost)
-		isScanning = page.StopReason == api.StopScanLimit && searched.Order != api.OrderInterleave && len(page.Rows) == 0
-		state, pageToken = next, page.NextPageToken
+	return &simulatedWalk{federation: f, searched: searched, compiled: compiled, state: compiled.NewState()}
+}
+
+// measurePage checks and measures the next page.
+func (w *simulatedWalk) measurePage(t *testing.T) pageCost {
+	t.Helper()
+	f, request := w.federation, w.searched.BuildRequest(w.pageToken)
+	request.PageSize = &w.searched.PageSize
+	f.trace.start, f.trace.requests = time.Now(), nil
+	page := requirePage(t, f.node, *request)
+	cost := pageCost{index: w.pageIndex, pageSize: w.searched.PageSize, latency: time.Since(f.trace.start), sourceCount: int64(page.SourceCount)}
+	synctest.Wait()
+	reply, sourceNames := &apiclient.Reply{Page: &apiclient.Page{PageInfo: page.PageInfo}}, map[string]bool{}
+	reply.FirstVersion, reply.LastVersion = f.oracle.GetVersion(), f.oracle.GetVersion()
+	for _, row := range page.Rows {
+		reply.Page.Rows = append(reply.Page.Rows, apiclient.Row{Source: row.Source, ID: row.ID, FieldsDigest: apiclient.DigestFields(row.Fields), MayRepeat: row.MayRepeat, Late: row.Late})
+		sourceNames[row.Source] = true
 	}
-	if pageToken != "" {
-		costs[len(costs)-1].floor.RequestCount += f.countTrailingRequests(t, compiled, state, pageToken)
+	next, violation := w.compiled.CheckReply(w.state, request, reply)
+	require.Nil(t, violation, "%+v", w.searched)
+	if !w.isSeeking {
+		cost.floor = w.compiled.ComputePageFloor(w.state, next)
+		cost.neededRowCount = next.NeededRowCount - w.state.NeededRowCount
+		cost.deliveringCount = int64(len(sourceNames))
+		f.addTrace(t, w.searched, &cost)
+	}
+	w.isScanning = page.StopReason == api.StopScanLimit && w.searched.Order != api.OrderInterleave && len(page.Rows) == 0
+	w.state, w.pageToken, w.pageIndex = next, page.NextPageToken, w.pageIndex+1
+	return cost
+}
+
+// measureWalk checks and measures up to pageCount pages of searched. A time order goes on to a row, which shows how far it has read.
+func (f *simulatedFederation) measureWalk(t *testing.T, searched simscenario.Search, pageCount int) (costs pageCosts) {
+	t.Helper()
+	w := f.startWalk(t, searched)
+	for w.pageIndex == 0 || w.isScanning || w.pageIndex < pageCount && w.pageToken != "" {
+		costs = append(costs, w.measurePage(t))
+	}
+	if w.pageToken != "" {
+		costs[len(costs)-1].floor.RequestCount += f.countTrailingRequests(t, w.compiled, w.state, w.pageToken)
 	}
 	return costs
 }
@@ -274,7 +320,7 @@ func (f *simulatedFederation) addTrace(t *testing.T, searched simscenario.Search
 	}
 	cause, last := f.trace.findCause(cost.latency)
 	cost.cause = cause
-	if label := fmt.Sprintf("%s: %s", searched.Order, cause); *unevenTrace != "" && strings.Contains(label, *unevenTrace) {
+	if label := fmt.Sprintf("%s: %s", searched.Order, cause); *unevenTrace != "" && (*unevenTrace == "all" || strings.Contains(label, *unevenTrace)) {
 		t.Logf("%s: page %d of %d rows, %q on %d sources, %v for a floor of %v, %s",
 			label, cost.index+1, searched.PageSize, searched.Query, cost.sourceCount, cost.latency, cost.floor.Duration, f.trace.format(last))
 	}

@@ -64,6 +64,8 @@ type Contract struct {
 	// replies, one after another. MaxConcurrency is zero if there is none.
 	HasTightQuota  bool
 	MaxConcurrency int
+	// FallbackPolicy may be nil. It affects only the time at which a read is sent.
+	FallbackPolicy FallbackPolicy
 }
 
 // maxParallelReads bounds the result of Iterator.PlanReads.

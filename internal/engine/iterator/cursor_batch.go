@@ -19,6 +19,8 @@ type cursorResumer struct {
 	// buffer holds the cursors, and firstOffset of its rows precede rows.
 	buffer      rowBuffer
 	firstOffset int
+	// storesFollowing is true if the hints hold a followingReply.
+	storesFollowing bool
 	// latest follows the first latestCount rows. It makes a series of ascending calls take linear time.
 	latest      proof
 	latestCount int
@@ -73,6 +75,9 @@ func (c *cursorResumer) GetContinuation(rowCount int) (_ Checkpoint, isFound boo
 		hint = c.getHint(position, rowCount)
 	}
 	hint.trimPageEnd(len(c.buffer.rows)-c.firstOffset-rowCount, rowCount)
+	if c.storesFollowing {
+		hint.estimates.following = c.buffer.findFollowingReply(c.firstOffset + rowCount)
+	}
 	return Checkpoint{RowCount: rowCount, Continuation: encodeContinuation(c.contract, position, hint)}, true
 }
 

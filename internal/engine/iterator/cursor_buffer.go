@@ -45,6 +45,11 @@ func (b *rowBuffer) getHint(base cursorHint, rowCount int, overlap int64) cursor
 	return base
 }
 
+// addCursor adds a cursor that follows all others, and the first offset rows. A resumer may share the slice.
+func (b *rowBuffer) addCursor(cursor source.Cursor, offset int) {
+	b.cursors = append(slices.Clip(b.cursors), bufferCursor{cursor: cursor, offset: offset})
+}
+
 // dropBefore removes the first rowCount rows. A cursor follows them, unless they are all. A resumer may share the
 // slices.
 func (b *rowBuffer) dropBefore(rowCount int) {

@@ -59,6 +59,7 @@ type cursorEstimates struct {
 	// demand, because deletions and insertions have shifted the cursors.
 	earlyMargin, lateMargin int64
 	pageEnd                 pageEnd
+	following               followingReply
 }
 
 // stall finds a cycle, with Brent's algorithm, in the replies since the last new row.
@@ -248,6 +249,7 @@ func (s *storedHint) code(codec *bitstream.Codec, key Key) {
 		codec.CodeCount(&estimates.earlyMargin, maxRowIndex)
 		codec.CodeCount(&estimates.lateMargin, maxRowIndex)
 		estimates.pageEnd.code(codec)
+		estimates.following.code(codec)
 		if codec.CodeBool(&s.isSkipImplied); s.isSkipImplied {
 			return
 		}

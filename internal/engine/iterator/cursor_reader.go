@@ -33,9 +33,10 @@ type cursorReader struct {
 	readAhead []*pendingRead
 
 	// buffer holds the rows between the two cursors of the hint, if the reader has read them.
-	buffer   rowBuffer
-	attempts attempts
-	runStart runStart
+	buffer    rowBuffer
+	attempts  attempts
+	runStart  runStart
+	fallbacks fallbacks
 	// maxNewRows, if positive, bounds the new rows of a request, because a reply was too large.
 	maxNewRows int64
 	// recentMargin is cursorEstimates.earlyMargin for the shifts between the reads of this reader.
@@ -77,6 +78,8 @@ type need struct {
 	missingRows, consumedRows int64
 	// canReadAhead permits requests for the later batches too.
 	canReadAhead bool
+	// canFallBack is true if the reader has the whole rest of the stream.
+	canFallBack bool
 }
 
 // pendingRead is a read that the reader has planned, and those that go with it.
@@ -86,6 +89,9 @@ type pendingRead struct {
 	reply *Reply
 	// prefix, if set, obtains a cursor inside the reply. again repeats the read after the replies on both sides of it.
 	prefix, again *pendingRead
+	// endPrefix, if set, obtains a later cursor, before the last row of the reply. following is that cursor if it was stored.
+	endPrefix *pendingRead
+	following followingReply
 	// neighbor, if set, reads the fixed page before or after that of the reply.
 	neighbor *pendingRead
 	// isPipelined is true if the read did not wait for the previous reply.
@@ -109,6 +115,11 @@ func (r *cursorReader) planReads(needed need) []*Read {
 	r.planned = append(r.planned[:0], &r.awaited.Read)
 	for _, read := range r.sent {
 		r.planned = append(r.planned, &read.Read)
+	}
+	for cause, read := range r.fallbacks.reads {
+		if read != nil && r.fallbacks.isSent[cause] {
+			r.planned = append(r.planned, &read.Read)
+		}
 	}
 	return r.planned
 }
@@ -165,7 +176,7 @@ func (r *cursorReader) send(read *pendingRead) *pendingRead {
 func (r *cursorReader) cancel(read *pendingRead) {
 	if read != nil {
 		r.sent = slices.DeleteFunc(r.sent, func(sent *pendingRead) bool {
-			return sent == read || sent == read.prefix || sent == read.again || sent == read.neighbor
+			return sent == read || sent == read.prefix || sent == read.endPrefix || sent == read.again || sent == read.neighbor
 		})
 	}
 }
@@ -284,7 +295,7 @@ func (r *cursorReader) arrive(read *pendingRead, located proof, found location) 
 		return r.checkRepeats(read, located, &found, func() (*Batch, error) {
 			r.proof = located
 			deliver := func() (*Batch, error) { return r.deliverRows(read, found) }
-			return r.collectPrefix(read, func() (*Batch, error) { return r.collectPageEnd(read, deliver) })
+			return r.collectPrefixes(read, func() (*Batch, error) { return r.collectPageEnd(read, deliver) })
 		})
 	})
 }
@@ -299,6 +310,7 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 	}
 	r.endSearch(r.buffer.getHint(r.hint, found.cut, r.countOverlapRows(r.proof)))
 	resumer := r.newResumer(found.cut, end)
+	resumer.storesFollowing = (len(reply.Rows) == int(r.getMaxLimit()) || read.following.cursor.Valid) && r.canStoreFollowingReply()
 	batch := r.buildBatch(reply, resumer, found.cut-replyStart, rows[:found.cut])
 	if r.proof.hasStableOrder() { // The last consumed row stands for all earlier ones.
 		found.firstEvidence = max(found.cut-1, 0)
@@ -313,9 +325,11 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 		r.attempts, r.hasNewRows = attempts{lastRead: read}, true
 		r.recordRunStart(end)
 	}
-	if end == len(rows) && found.end == 0 {
-		batch.IsLast = !reply.NextCursor.Valid
-		r.passReplyEnd(read, end > found.cut)
+	isReplyEnd := end == len(rows) && found.end == 0
+	if batch.IsLast = isReplyEnd && !reply.NextCursor.Valid; !isReplyEnd || !r.repeatShortRead(read) {
+		if r.selectFallback(FallbackCauseCount); isReplyEnd {
+			r.passReplyEnd(read, end > found.cut)
+		}
 	}
 	r.buffer.dropBefore(len(rows) - int(r.hint.nextOffset))
 	resumer.endHint, batch.IsStalled = r.hint, r.isStalled()

@@ -1,8 +1,6 @@
 package iterator
 
 import (
-	"slices"
-
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -13,6 +11,8 @@ const (
 	// maxLazySkip is the number of rows that an opaque cursor may lag behind its position before a second request moves
 	// it. journal/decisions/positions.md has the measurements.
 	maxLazySkip = 4
+	// minEvidentTies is the number of consumed ties from which their run is expected to go on.
+	minEvidentTies = 3
 	// unstableTieOverlap is the overlap that is planned for a reply before its ties, which have no order, are known.
 	unstableTieOverlap = 6
 	// minShiftMargin is the first value of cursorEstimates.earlyMargin, and marginDecay the share that a margin loses
@@ -56,7 +56,8 @@ func (r *cursorReader) spansReplies() bool {
 // startRead plans the read that goes on from the hint.
 func (r *cursorReader) startRead() {
 	hint := &r.hint
-	if r.contract.IsAddressable() && !hint.isStalled() && !hint.next.Valid {
+	repeatsRead := r.fallbacks.reads[CauseShortReply] != nil
+	if r.contract.IsAddressable() && !hint.isStalled() && !hint.next.Valid && !repeatsRead {
 		// Every insertion or deletion before an offset shifts it, and only the last consumed rows can show this.
 		index := hint.index + hint.skip - r.proof.countOverlapRows() - r.getAddressMargin()
 		if !hint.cursor.Valid && r.proof.canReopen() && len(r.readAhead) == 0 {
@@ -89,7 +90,7 @@ func (r *cursorReader) getAddressMargin() int64 {
 		return 0
 	}
 	if r.attempts.isCentered {
-		return r.getMaxLimit()/2 - 1
+		return r.getCenterMargin()
 	}
 	if r.hasNewRows {
 		return r.recentMargin
@@ -98,19 +99,22 @@ func (r *cursorReader) getAddressMargin() int64 {
 	return min(r.hint.estimates.earlyMargin, r.getMaxLimit()-max(newRows, 1))
 }
 
+func (r *cursorReader) getCenterMargin() int64 { return r.getMaxLimit()/2 - 1 }
+
 // takeRead returns the read that goes on from the hint. It also sends the reads that follow within the need.
 func (r *cursorReader) takeRead() *pendingRead {
-	head := r.planRead(&r.hint, r.needed.missingRows)
+	head := r.takeFallback(r.planRead(&r.hint, r.needed.missingRows))
 	if read := r.takeReadAhead(head.Cursor); read != nil {
 		return read
 	}
-	if prefixRows := r.planPrefix(&head.Read); prefixRows > 0 {
-		head.prefix = r.send(r.newRead(head.Cursor, prefixRows))
+	if !head.IsFallback && !r.readFollowingReply(head) {
+		r.sendPrefixes(head, r.needed)
 	}
 	if len(r.readAhead) == 0 && r.needed.canReadAhead && r.attempts.retryCount == 0 && r.contract.IsAddressable() {
 		r.readAddressesAhead(head)
 	}
 	r.planPageEnd(head)
+	r.planFallbacks(head)
 	return head
 }
 
@@ -177,7 +181,7 @@ func (r *cursorReader) planRead(hint *cursorHint, missingRows int64) *pendingRea
 // widenRequest returns the number of new rows to ask for in order to get missingRows.
 func (r *cursorReader) widenRequest(missingRows int64) int64 {
 	if r.hint.estimates.shortReplyCountdown > 0 {
-		missingRows = max(missingRows, min(missingRows*shortReplyFactor, maxWidenedRows))
+		missingRows = widenForShortReplies(missingRows)
 	}
 	if r.contract.HasTightQuota && r.contract.IsFiltered {
 		missingRows = max(missingRows, int64(r.contract.Window))
@@ -190,6 +194,10 @@ func (r *cursorReader) widenRequest(missingRows int64) int64 {
 		return min(missingRows, r.maxNewRows)
 	}
 	return missingRows
+}
+
+func widenForShortReplies(missingRows int64) int64 {
+	return max(missingRows, min(missingRows*shortReplyFactor, maxWidenedRows))
 }
 
 // getPlannedOverlap returns the number of rows by which a request that is planned before the previous reply overlaps
@@ -205,10 +213,32 @@ func (r *cursorReader) getPlannedOverlap() int64 {
 	return overlap
 }
 
+// sendPrefixes sends the requests that obtain opaque cursors inside the reply of read, which is sent for needed.
+func (r *cursorReader) sendPrefixes(read *pendingRead, needed need) {
+	prefixRows, endRows := r.planPrefix(&read.Read, needed), int64(read.Limit)-1
+	if int64(read.FirstNewIndex)+needed.missingRows >= r.getMaxLimit() && r.canStoreFollowingReply() {
+		if read.endPrefix = r.send(r.newRead(read.Cursor, endRows)); prefixRows+maxLazySkip > endRows {
+			return
+		}
+	}
+	if prefixRows > 0 {
+		read.prefix = r.send(r.newRead(read.Cursor, prefixRows))
+	}
+}
+
+// mayOutgrowReply reports whether a position that can be reopened is in a run of ties whose consumed part, after
+// needed, may leave too little of a reply for another such need.
+func (r *cursorReader) mayOutgrowReply(read *Read, needed need) bool {
+	tieCount := int64(read.FirstNewIndex)
+	return tieCount >= minEvidentTies && !r.contract.IsFiltered && r.proof.hasStableOrder() &&
+		tieCount+needed.consumedRows+needed.missingRows > r.getMaxLimit()
+}
+
 // planPrefix returns the limit of a second request beside read that obtains an opaque cursor before the last row that
 // will be consumed, or zero.
-func (r *cursorReader) planPrefix(read *Read) int64 {
-	if r.contract.CursorType != source.CursorOpaque || r.contract.Capabilities.FixedPageSize || r.proof.canReopen() {
+func (r *cursorReader) planPrefix(read *Read, needed need) int64 {
+	if r.contract.CursorType != source.CursorOpaque || r.contract.Capabilities.FixedPageSize ||
+		r.proof.canReopen() && !r.mayOutgrowReply(read, needed) {
 		return 0
 	}
 	newRows, margin := int64(read.Limit-read.FirstNewIndex), r.hint.estimates.earlyMargin
@@ -219,8 +249,8 @@ func (r *cursorReader) planPrefix(read *Read) int64 {
 		r.attempts.retryCount > 1 { // The cursor of a prefix may be the one that leads back.
 		return 0
 	}
-	if r.needed.missingRows <= newRows || r.needed.consumedRows > 0 {
-		newRows = min(newRows, r.needed.consumedRows)
+	if needed.missingRows <= newRows || needed.consumedRows > 0 {
+		newRows = min(newRows, needed.consumedRows)
 	}
 	lazySkip := r.getMaxLimit() / 4
 	if !r.contract.HasTightQuota {
@@ -233,16 +263,23 @@ func (r *cursorReader) planPrefix(read *Read) int64 {
 	return 0
 }
 
-// collectPrefix adds to the buffer the cursor inside the reply of read that its prefix has obtained, if any.
-func (r *cursorReader) collectPrefix(read *pendingRead, then func() (*Batch, error)) (*Batch, error) {
-	if read.prefix == nil {
+// collectPrefixes adds to the buffer the cursors inside the reply of read.
+func (r *cursorReader) collectPrefixes(read *pendingRead, then func() (*Batch, error)) (*Batch, error) {
+	r.addFollowingCursor(read)
+	return r.collectPrefix(read, read.prefix, func() (*Batch, error) { return r.collectPrefix(read, read.endPrefix, then) })
+}
+
+// collectPrefix adds the cursor that prefix, which may be nil, has obtained inside the reply of read.
+func (r *cursorReader) collectPrefix(read, prefix *pendingRead, then func() (*Batch, error)) (*Batch, error) {
+	if prefix == nil {
 		return then()
 	}
-	return r.await(read.prefix, func(prefix *Reply) (*Batch, error) {
-		rows := read.reply.Rows
-		if length := findPrefixEnd(prefix.Rows, rows); length > 0 && length < len(rows) && prefix.NextCursor.Valid {
-			added := bufferCursor{cursor: prefix.NextCursor, offset: len(r.buffer.rows) - len(rows) + length}
-			r.buffer.cursors = append(slices.Clip(r.buffer.cursors), added)
+	return r.await(prefix, func(reply *Reply) (*Batch, error) {
+		rows, cursors := read.reply.Rows, r.buffer.cursors
+		length := findPrefixEnd(reply.Rows, rows)
+		offset := len(r.buffer.rows) - len(rows) + length
+		if length > 0 && length < len(rows) && reply.NextCursor.Valid && offset > cursors[len(cursors)-1].offset {
+			r.buffer.addCursor(reply.NextCursor, offset)
 		}
 		return then()
 	})

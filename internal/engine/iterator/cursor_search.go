@@ -54,6 +54,7 @@ func (r *cursorReader) endSearch(hint cursorHint) {
 func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 	hint := &r.hint
 	r.attempts.hasMissed = true
+	r.selectFallback(CauseShift)
 	// One reply around the position finds a small shift. The replies of a search share no row, so a further shift
 	// between two of them can hide an anchor.
 	if r.canCenterRead() {
@@ -70,18 +71,26 @@ func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 	if hint.stage != stageNone || !r.contract.IsAddressable() || hint.index == 0 || r.attempts.searchCount > 0 {
 		return r.startSearch()
 	}
-	distance := r.getMaxLimit()
-	if !r.proof.canCompareRows() {
-		distance = r.contract.getNearbyRows()
-	}
 	r.closeBuffer()
 	r.attempts.searchCount++
-	hint.moveTo(r.contract, hint.index-distance+min(r.proof.countOverlapRows(), distance/2))
+	hint.moveTo(r.contract, r.findNearbyIndex())
 	hint.stall, hint.stage = stall{}, stageNearby
 	if hint.index == 0 {
 		hint.stage = stageWhole
 	}
 	return r.newEmptyBatch()
+}
+
+// findNearbyIndex returns the index from which a position is sought that deletions have shifted. If one reply does
+// that, it also holds the missing rows after a small shift.
+func (r *cursorReader) findNearbyIndex() int64 {
+	distance, laterRows := r.getMaxLimit(), r.proof.countOverlapRows()
+	if !r.proof.canCompareRows() {
+		distance = r.contract.getNearbyRows()
+	} else if r.contract.CursorType == source.CursorOffset {
+		laterRows += min(r.needed.missingRows, distance/8)
+	}
+	return r.hint.index - distance + min(laterRows, distance/2)
 }
 
 // canCenterRead reports whether a reply with the expected index of an anchor in its middle is yet to be read.

@@ -163,7 +163,7 @@ func (r *RangeIterator) planSingleRange(head *keyRange, demand *Demand, missingR
 	}
 	head.needed = need{
 		missingRows: missingRows, consumedRows: demand.ExpectedRowCount - r.progress.RowCount,
-		canReadAhead: rules.CursorType == source.CursorOffset || !position.canReopen(),
+		canReadAhead: rules.CursorType == source.CursorOffset || !position.canReopen(), canFallBack: true,
 	}
 	r.due = append(r.due, head)
 }

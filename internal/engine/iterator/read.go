@@ -19,6 +19,8 @@ type Read struct {
 	FirstNewIndex int
 	// OmitsMatches is true if only the ids and the keys of the rows are needed.
 	OmitsMatches bool
+	// IsFallback is true if the read counts as planned after the previous reply, even if it is sent earlier.
+	IsFallback bool
 }
 
 // Reply is the result of a Read. The driver has retried it, rejected it if it was over-long or its NextCursor was

@@ -44,7 +44,7 @@ func (s *SequentialIterator) PlanReads(demand Demand) []*Read {
 		missingRows = min(missingRows, maxLimit*int64(countOpeningReads(s.reader.rowCount, maxLimit)))
 	}
 	consumedRows := demand.ExpectedRowCount - s.progress.RowCount
-	return s.reader.planReads(need{missingRows: missingRows, consumedRows: consumedRows, canReadAhead: true})
+	return s.reader.planReads(need{missingRows: missingRows, consumedRows: consumedRows, canReadAhead: true, canFallBack: true})
 }
 
 func (s *SequentialIterator) AcceptReply(reply *Reply) (*Batch, error) {

@@ -29,6 +29,8 @@ const (
 	minBoundRows = 50
 	// maxUnknownRows bounds the rows that a page first asks of all sources without a known head. It suffices for 50 rows of 100 sources.
 	maxUnknownRows = 5100
+	// unknownRateMargin multiplies the first request to a filtered source, whose rate of matches is a guess.
+	unknownRateMargin = 4
 	// nearPageCount is the distance, in pages at the walk's pace, beyond which a head gets at most one request.
 	nearPageCount = 4
 	// Under a tight quota, one further head is asked for each likelyHeadsPerSpare that are expected within the page.
@@ -237,6 +239,9 @@ func (m *timeMerge) requestMatches(forecast headForecast) {
 		expectedRows := int64((1 + spareReplyShare) * forecast.repeats * rowsPerMatch)
 		replyCount := max(min(expectedRows, state.RowCount)/planned.getReplyRows(), 1)
 		demand.MinRowCount = min(demand.MinRowCount, replyCount*planned.getReplyRows(), planned.countScannableRows(MaxScannedRows))
+	}
+	if planned.IsFiltered && !planned.IsPrefiltered && planned.MaxLimit == 0 && state.RowCount == 0 && m.options.ReadAhead == 0 {
+		demand.MinRowCount = max(demand.MinRowCount, min(unknownRateMargin*demand.MinRowCount, window, int64(maxUnknownRows/len(m.heads))))
 	}
 	if forecast.isLikely {
 		demand.ExpectedRowCount = 1 + int64(max(forecast.repeats-math.Sqrt(forecast.repeats), 0)*rowsPerMatch)

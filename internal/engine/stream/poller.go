@@ -153,7 +153,7 @@ func (r *Poller) updateCalls(ctx context.Context, reads []*iterator.Read) {
 		// The order of the reads seldom changes, so the search ends at its first element.
 		index := slices.IndexFunc(unmatched, func(known *call) bool { return known.read == read })
 		if index < 0 {
-			r.calls = append(r.calls, &call{read: read, isPipelined: sequence > 0})
+			r.calls = append(r.calls, &call{read: read, isPipelined: sequence > 0 && !read.IsFallback})
 			continue
 		}
 		unmatched[0], unmatched[index] = unmatched[index], unmatched[0]

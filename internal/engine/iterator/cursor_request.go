@@ -231,7 +231,7 @@ func (r *cursorReader) sendPrefixes(read *pendingRead, needed need) {
 func (r *cursorReader) mayOutgrowReply(read *Read, needed need) bool {
 	tieCount := int64(read.FirstNewIndex)
 	return tieCount >= minEvidentTies && !r.contract.IsFiltered && r.proof.hasStableOrder() &&
-		tieCount+needed.consumedRows+needed.missingRows > r.getMaxLimit()
+		tieCount+2*needed.missingRows > r.getMaxLimit()
 }
 
 // planPrefix returns the limit of a second request beside read that obtains an opaque cursor before the last row that

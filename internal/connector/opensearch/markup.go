@@ -74,8 +74,8 @@ func listUnterminatedRegexps(predicates []*query.Predicate) (expressions []strin
 		if markup.IsUnterminatedLetter(character) {
 			names, numbers := listReferenceTerms(markup.ListReferences(character))
 			patterns = append(patterns, formatAlternation(numbers)+"[^0-9.,;].*")
-			for _, name := range names {
-				patterns = append(patterns, name+".+")
+			if character <= unicode.MaxLatin1 && names != nil {
+				patterns = append(patterns, formatAlternation(names)+".+")
 			}
 		}
 	}

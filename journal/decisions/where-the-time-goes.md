@@ -6,3 +6,95 @@ difference? One machine cannot answer it. Its emulated links have no congestion 
 The same question holds for 1,000 sources at 20 sites, whose gateways each keep connections to 200 nodes. And does the p99 hold under more load,
 with scans, at 0.3% loss, while replicas freeze, and when a third of the nodes dies at peak? The smallest fleet that answers this has a machine
 for each node and each site, and enough load machines to receive the pages.
+
+## Set-up
+
+A request for 240 machines was not granted, so the 200 nodes were processes with `GOMAXPROCS=2`, five on each of 40 machines of 4 cores. Each of 20
+sites had a machine of 6 cores, 80, 135, 190, 245 or 300 ms away. The load came from 16 machines of 2 cores. The network had CUBIC and an MTU of 1,500, and no TLS.
+The machines are virtual, and their traffic runs through tunnels on their own cores. Their hosts withheld 5% of a node machine's CPU time on average,
+and 40 to 59% of the worst machine's. Each run started fresh nodes and gateways, warmed up for 10 s, and checked every row.
+
+| Federation | Sources | Read |
+| --- | --- | --- |
+| equal | 60 of the preset `uniform`, with HTTP/2 and gzip, which cannot search their text | directly, with `peers` |
+| uneven | 60 of the preset `random`, seed 901 | directly, with `peers` |
+| sites | 1,000 of the preset `random`, seed 903, which cannot search their text | through two gateways at each site |
+
+The main job is 5,000 walks over all sources, from page 5 on, with a pushed filter, pages of 50 and pauses of 2 to 10 s: about 780 resumes a second.
+Each goes to a random node. 4,000 walks use the interleave and 1,000 `newest`; on the equal sources there are 4,350, 500 and 150 scans.
+
+**The limit** is one round trip to the slowest source with rows left, plus its service time: 300 ms, or 309 on the uneven sources. The hardware adds under 1 ms. A page is
+27 KB, which takes 0.2 ms at 1 Gbit/s, and 780 pages a second leave 200 ms of a node machine's core for each.
+
+## The first table
+
+This is `a7e111fe`, in one run of 20 s each. Times are in ms, and U is a percentile that falls on an unserved page.
+
+| Federation and order | Limit | 50% | 90% | 99% | Last | Unserved |
+| --- | --- | --- | --- | --- | --- | --- |
+| equal, interleave | 300 | 307 | 314 | 334 | 466 | 0 |
+| equal, `newest` | 300 | 312 | 322 | 352 | 456 | 0 |
+| equal, scans for 1 row in 500 | 300 | 335 | 358 | 442 | 938 | 0 |
+| uneven, interleave | 309 | 321 | 534 | 771 | 1,650 | 0 |
+| uneven, `newest` | 309 | 394 | 627 | 926 | 1,526 | 0 |
+| sites, interleave | 309 | 515 | U | U | U | 19% |
+| sites, `newest` | 309 | 628 | U | U | U | 15% |
+| sites, an eighth of the walks, interleave | 309 | 330 | 633 | 648 | 1,051 | 0 |
+| sites, an eighth of the walks, `newest` | 309 | 625 | 939 | 1,032 | 1,255 | 0 |
+
+The eighth was an accident: 14 of the 16 load generators reached their start pages too late.
+
+The next table has the mean parts of a served resume, from the node's `Server-Timing` and the client's clock. *Sending* is the time between the client and the node's
+handler. *Computing* is the node's time while it waited for no source. *Queue* includes handshakes. *Waiting* is for the sources' replies, so it includes their
+transfer. Pages are ranked by their latency over their own floor.
+
+| Federation and order | Pages | Sending | Computing | Queue | Waiting | Several requests in sequence |
+| --- | --- | --- | --- | --- | --- | --- |
+| equal, interleave | fastest 90% | 5.6 | 0.7 | 0 | 293 | 0% |
+| | slowest 1% | 28 | 2.0 | 0 | 324 | 1% |
+| uneven, interleave | fastest 90% | 7.4 | 1.2 | 12 | 327 | 6% |
+| | slowest 1% | 12 | 1.4 | 28 | 910 | 11% |
+| uneven, `newest` | fastest 90% | 9.1 | 1.6 | 1.7 | 408 | 6% |
+| | slowest 1% | 13 | 2.0 | 38 | 821 | 0% |
+| sites, interleave | fastest 90% | 11 | 8.8 | 0 | 394 | 0% |
+| | slowest 1% | 35 | 18 | 0 | 1,516 | 0% |
+| sites, `newest` | fastest 90% | 11 | 12 | 0 | 527 | 0% |
+| | slowest 1% | 10 | 17 | 0 | 6,436 | 0% |
+
+The machines' own counters give these shares of their CPU time, as the mean and the busiest machine, in percent. *Network* is all busy time outside fedsearch's
+processes, mostly the tunnels. The wait for disks was 0.0% everywhere.
+
+| Federation | Nodes: fedsearch | Network | Sites: gateways | Sources | Network |
+| --- | --- | --- | --- | --- | --- |
+| equal | 13 / 20 | 6 / 10 | | 11 / 16 | 5 / 9 |
+| uneven | 13 / 20 | 10 / 21 | | 6 / 19 | 4 / 8 |
+| sites | 20 / 26 | 8 / 10 | 15 / 22 | 13 / 35 | 3 / 15 |
+
+### Why the last were last
+
+The machines mostly waited. On the uneven sources and at the sites no node had more than 2% of the late pages, so no slow node explains them.
+
+- **Replies of more than 14 KB.** The late pages cluster at two and three times the limit, although 89% or more of the slowest 1% needed one request in sequence. That is the
+  pattern of slow start: a connection that was idle sends 10 packets in its first round trip. A site's reply had about 80 KB, and a node uses each connection to a
+  gateway once in many seconds. Among the direct sources, those that were most often the slowest have rows of 8 KB, or replies of 20 rows. Emulated links hide this: a tenth of the
+  fleet on one machine had a p99 of 1.13 times the limit through gateways.
+- **One saturated source.** A source at the sites sends only whole replies of 200 rows of 8 KB, and compressed them on the 2 cores that it was allowed. The interleave's window puts all its
+  pages on about 100 of the 1,000 sources, and that one used up its cores. Pages then waited for more than the client's 8 s, although `source_timeout` is 4 s, and each walk that reached
+  the source stayed there. So the rows for the sites measure an overloaded source, and not the main job.
+- **The hosts.** On the equal sources, the slowest 1% lost 22 ms more in sending and 31 ms more in waiting, and one node served 15% of the late pages. That fits the CPU time that hosts withheld.
+
+### At the limits
+
+| Case | Result |
+| --- | --- |
+| equal, an open loop from 1,000 to 41,000 pages/s | The p99 is 326 to 419 ms up to 15,000 pages/s, and 619 and 529 ms at 19,000 and 23,000. At 29,000 the way to the load machines saturates: the slowest 1% spend 3.4 s in sending. The nodes refused 124 pages. |
+| equal, walks without pauses, 14,500 pages/s; 70 of the 200 nodes killed | The p99 of each 2 s was 482 to 837 ms before, and 581 to 922 after, but U in the last. The survivors refused 0.4% of the pages, with machines 60% busy. Scans took up to 2.1 s, before and after. |
+| sites, an open loop from 1,000 to 21,000 pages/s | 3,100 pages/s were served at 4,000 offered, and 900 to 1,250 from 8,000 to 18,000. Served pages took 5.3 s at the median. The machines were 75% busy. |
+| sites, walks without pauses | The served pages fell from 2,200 a second to 170 before any node was killed, as the walks gathered at the saturated source. |
+| sites, with 150 scans | 94% of the scans had no answer within 8 s. |
+| sites, one replica of every site frozen for 8 s | The median rose from 345 to 655 ms, and the p99 of the served pages to 1.1 s. The saturated source hides any refusal. |
+| uneven, 0.3% loss from the sites | The median was 398 ms and the p99 4.1 s in the interleave, and 618 ms and U in `newest`. Half of the load generators gave up before the measurement, on pages that took over 8 s. |
+| sites, 0.3% loss | The p99 of the served pages of the interleave doubled, to 1.5 s. |
+
+No page had a wrong row. The oracle did reject 9,053 replies of the sites' open loop, and every one that it listed is a `token_too_new`. The runs were 4 s apart, so the last retries
+reached the nodes of the next run, which had no catalog.

@@ -47,7 +47,9 @@ func (q *queue) getDelay(class Class, level urgency, now time.Time) time.Duratio
 func (q *queue) hasFreeSlot(class Class, now time.Time) bool {
 	bulkSlotCount := max(q.slotCount-(q.slotCount-1)/4-1, 1)
 	switch {
-	case q.connectionLimit > 0 && q.activeCountByClass[class] >= q.connectionLimit:
+	case q.pool != nil && q.activeCountByClass[class] >= q.pool.GetConnectionLimit():
+		return false
+	case class == ClassPage && q.congestion.isReached(q.activeCountByClass[class]):
 		return false
 	case q.share != nil && class != ClassDownload && q.activeCount == q.activeDownloadCount && q.activeCount < q.share.UnclaimedSlotCount:
 		return true
@@ -82,6 +84,7 @@ func (q *queue) admit(call *Call, level urgency, now time.Time) grant {
 	}
 	q.activeCount++
 	q.activeCountByClass[call.Class]++
+	admitted.activeCount = q.activeCountByClass[call.Class]
 	if call.Class == ClassDownload {
 		q.activeDownloadCount++
 	} else if call.IsBulk() {

@@ -33,9 +33,9 @@ type Policy struct {
 	hedging   config.Hedging
 	limits    config.Limits
 	fleetSize int
-	// connectionLimit is that of the queue.
-	connectionLimit int
-	metrics         *sourceMetrics
+	// pool is that of the queue.
+	pool    source.ConnectionLimiter
+	metrics *sourceMetrics
 
 	queue   *queue
 	breaker breaker
@@ -115,7 +115,7 @@ func (p *Policy) Acquire(ctx context.Context, call Call) (release func(), err er
 // precedes the first call and InheritQueue, and does nothing under max_concurrency or without a pool.
 func (p *Policy) AdoptConnectionLimit(connector source.Connector) {
 	if pooled, hasPool := source.As[source.ConnectionLimiter](connector); hasPool && p.limits.MaxConcurrency == 0 {
-		p.connectionLimit = pooled.GetConnectionLimit()
+		p.pool = pooled
 		p.ApplyLimits()
 	}
 }
@@ -128,7 +128,7 @@ func (p *Policy) InheritQueue(previous *Policy) { p.queue = previous.queue }
 func (p *Policy) ApplyLimits() {
 	p.queue.mutex.Lock()
 	defer p.queue.mutex.Unlock()
-	p.queue.connectionLimit = p.connectionLimit
+	p.queue.pool = p.pool
 	p.queue.setLimits(p.limits, source.Environment{FleetSize: p.fleetSize, Timeout: p.timeout})
 }
 

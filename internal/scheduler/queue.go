@@ -59,8 +59,9 @@ type queue struct {
 	// idleFactor realizes a share below one slot as a duty cycle: after a request, the slot stays idle for
 	// idleFactor times its duration. The fleet then keeps the limit on average only.
 	idleFactor float64
-	// connectionLimit bounds the requests of each class if max_concurrency is not set. Zero means no bound.
-	connectionLimit    int
+	// pool, unless nil, bounds the requests of each class. It and congestion apply only if max_concurrency is not set.
+	pool               source.ConnectionLimiter
+	congestion         congestionLimit
 	activeCountByClass [classCount]int
 	timeout            time.Duration
 	// suspendable is the download that may give up its slot, or nil. No download starts while suspendedCount is positive.
@@ -84,7 +85,9 @@ type grant struct {
 	class Class
 	// byteCount is the part of the window that it holds. precedingBytes were in flight before it.
 	byteCount, precedingBytes int
-	isTrivial, isExtraSlot    bool
+	// activeCount is the number of requests of its class in flight, with this one.
+	activeCount            int
+	isTrivial, isExtraSlot bool
 }
 
 // observation is what a request revealed about the source. The zero value is nothing.
@@ -120,6 +123,7 @@ func (q *queue) setLimits(limits config.Limits, environment source.Environment) 
 	q.slotCount = math.MaxInt
 	q.idleFactor = 0
 	if limits.MaxConcurrency > 0 {
+		q.congestion = congestionLimit{}
 		q.slotCount = max(limits.MaxConcurrency/fleetSize, 1)
 		q.idleFactor = max(float64(fleetSize)/float64(limits.MaxConcurrency)-1, 0)
 	}
@@ -322,6 +326,9 @@ func (q *queue) release(admitted grant, observed observation) {
 	case observed.isSuccess:
 		q.quota.recordSuccess(observed.lastSendTime)
 		q.window.recordSuccess(admitted, observed, now)
+		if admitted.class == ClassPage && q.slotCount == math.MaxInt {
+			q.congestion.recordReply(admitted, observed.firstByteDelay, q.timeout, now)
+		}
 	case observed.failure != nil && asksForPause(observed.failure):
 		q.quota.recordRefusal(observed.failure, observed.lastSendTime, now)
 		if q.quota.isBlocked(now) {

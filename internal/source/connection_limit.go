@@ -1,7 +1,8 @@
 package source
 
-// ConnectionLimiter is implemented by a connector whose connections each serve one request at a time.
+// ConnectionLimiter is implemented by a connector whose pool of connections bounds its requests in flight.
 type ConnectionLimiter interface {
-	// GetConnectionLimit returns the most connections that this node opens for the source.
+	// GetConnectionLimit returns the most requests that the connections of this node can now carry, which is at least 1. It is
+	// called for each request, and must not block.
 	GetConnectionLimit() int
 }

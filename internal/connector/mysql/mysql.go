@@ -77,7 +77,7 @@ func (c *connector) GetDatasetName() string { return c.address.database }
 
 func (c *connector) GetAccountKey() string { return "mysql " + c.address.servers[0].hostPort }
 
-func (c *connector) GetConnectionLimit() int { return c.pool.GetMaxSize() }
+func (c *connector) GetConnectionLimit() int { return c.pool.GetCapacity() }
 
 func (c *connector) KeepWarm(ctx context.Context) { c.pool.KeepWarm(ctx) }
 

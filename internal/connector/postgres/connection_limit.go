@@ -1,4 +1,4 @@
 package postgres
 
 // GetConnectionLimit implements source.ConnectionLimiter.
-func (c *connector) GetConnectionLimit() int { return c.pool.GetMaxSize() }
+func (c *connector) GetConnectionLimit() int { return c.pool.GetCapacity() }

@@ -29,7 +29,8 @@ type sample struct {
 // CountRows examines up to maxExactCount rows, within maxScanWork. If more remain, it applies the share of matches among
 // them to the planner's estimate of the rows.
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
-	return connpool.Use(ctx, c.pool, func(ctx context.Context, s *session) (api.HitCount, error) {
+	return connpool.Use(ctx, c.pool, func(ctx context.Context, opened *connection) (api.HitCount, error) {
+		s := opened.startSession()
 		if err := s.refreshTable(ctx); err != nil {
 			return api.HitCount{}, err
 		}

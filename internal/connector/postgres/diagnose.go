@@ -17,7 +17,8 @@ import (
 const minIndexedRowCount = 20_000
 
 func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source.Finding {
-	t, err := connpool.Use(ctx, c.pool, func(ctx context.Context, s *session) (*table, error) {
+	t, err := connpool.Use(ctx, c.pool, func(ctx context.Context, opened *connection) (*table, error) {
+		s := opened.startSession()
 		_, err := s.loadIndexes(ctx)
 		return s.table, err
 	})

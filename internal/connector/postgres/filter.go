@@ -40,6 +40,11 @@ func isSearch(predicate *query.Predicate) bool {
 	return predicate.Type != query.Number && predicate.Type != query.Time && store.ListExactSpellings(predicate) == nil
 }
 
+// hasSearch reports whether filter has a predicate for which the server may scan many rows.
+func hasSearch(filter query.Filter) bool {
+	return filter.Kind == query.KindPredicate && isSearch(filter.Predicate) || slices.ContainsFunc(filter.Children, hasSearch)
+}
+
 // filterFormatter writes the condition of one statement.
 type filterFormatter struct {
 	table       *table

@@ -41,7 +41,7 @@ func (c column) computeStreamFormat() source.StreamFormat {
 // description of the table, so that is read again first.
 func (s *session) reportStreamFormat(ctx context.Context, request *source.PageRequest) error {
 	if request.StreamFormat.CheckReply(s.table.id.computeStreamFormat()) != nil {
-		if err := s.Ping(ctx); err != nil {
+		if err := s.reloadTable(ctx); err != nil {
 			return err
 		}
 	}

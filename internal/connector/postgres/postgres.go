@@ -18,11 +18,12 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/connpool"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 // defaultPoolSize leaves a third of the 100 connections that PostgreSQL allows by default to other clients, however
 // many of its tables are sources.
-var defaultPoolSize = connpool.Size{Max: 16, Warm: 4, AccountMax: 64}
+var defaultPoolSize = connpool.Size{Max: 16, Warm: 4, AccountMax: 64, PipelineDepth: 8}
 
 // messageOverheadBytes allows for the framing of a row and for protocol messages other than rows.
 const messageOverheadBytes = 64 << 10
@@ -45,7 +46,7 @@ type connector struct {
 	// timeout is the statement_timeout, which ends a query even if the request to cancel it is lost.
 	timeout time.Duration
 	hosts   *connpool.Hosts
-	pool    *connpool.Pool[*session]
+	pool    *connpool.Pool[*connection]
 	indexes atomic.Pointer[indexSet]
 	// changeCount counts the statements that have found the table changed.
 	changeCount atomic.Int64
@@ -106,7 +107,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		size.AccountKey = c.accountKey
 	}
 	c.pool, err = connpool.New(connpool.DivideSize(size, settings, environment),
-		func(ctx context.Context) (*session, error) { return c.openSession(ctx, connectionConfig) })
+		func(ctx context.Context) (*connection, error) { return c.openConnection(ctx, connectionConfig) })
 	return c, err
 }
 
@@ -128,8 +129,12 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if err != nil {
 		return source.Cursor{}, err
 	}
+	if !network.IsBulk(ctx) && !hasSearch(request.Filter) {
+		ctx = connpool.MarkBrief(ctx)
+	}
 	chargeAndYield := store.ChargeLargestRow(request.Memory, yield)
-	return connpool.FetchPage(ctx, c.pool, chargeAndYield, func(ctx context.Context, s *session, emit func(*source.Row)) (source.Cursor, error) {
+	return connpool.FetchPage(ctx, c.pool, chargeAndYield, func(ctx context.Context, opened *connection, emit func(*source.Row)) (source.Cursor, error) {
+		s := opened.startSession()
 		if err := s.refreshTable(ctx); err != nil {
 			return source.Cursor{}, err
 		}

@@ -56,6 +56,8 @@ func TestServer(t *testing.T) {
 		connector := conformance.NewSubject(t, Open, strings.Replace(entry, f.Address(), hosts, 1)).OpenConnector(t)
 		assert.NotEmpty(t, conformance.ReadRows(t, connector, source.PageRequest{}))
 	})
+	t.Run("Pipeline", f.testPipelinedTransactionsReceiveTheirOwnReplies)
+	t.Run("PipelineCancellation", f.testCancellationCutsOnlyLaterTransactions)
 	t.Run("LargeTable", f.testLargeTable)
 }
 
@@ -220,7 +222,8 @@ func (f fixture) testLargeTable(t *testing.T) {
 }
 
 func explainPage(t *testing.T, c *connector, request source.PageRequest, after *keyset.Key) (blockCount int, plan string) {
-	plan, err := connpool.Use(t.Context(), c.pool, func(ctx context.Context, s *session) (string, error) {
+	plan, err := connpool.Use(t.Context(), c.pool, func(ctx context.Context, opened *connection) (string, error) {
+		s := opened.startSession()
 		indexes, err := s.loadIndexes(ctx)
 		if err != nil {
 			return "", err

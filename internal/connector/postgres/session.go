@@ -23,8 +23,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
-const closeTimeout = time.Second
-
 // configureTransaction precedes the statements of every request, in the same implicit transaction. Nothing is kept
 // in the session, so a pooler in transaction mode works. It overrides each setting of the server, database or role
 // that would change the text of a value or hide rows. JIT compilation costs more than a page.
@@ -47,66 +45,69 @@ func (s *statement) bind(value string) string {
 	return "$" + strconv.Itoa(len(s.parameters))
 }
 
-// session is a connection, with the table as it last described it.
+// connection is an element of the pool, with the table as it last described it. Several sessions may use it at once.
+type connection struct {
+	pipeline
+	connector *connector
+	lastTable atomic.Pointer[table]
+}
+
+// session is one operation's use of a connection. Its table changes only when the session describes it again, so each of its
+// statements is verified against the description for which it was written.
 type session struct {
-	connection *pgconn.PgConn
-	connector  *connector
-	table      *table
-	// monitor is that of the running statement, or nil. The driver can read in the background after a failure.
-	monitor atomic.Pointer[source.Monitor]
+	*connection
+	table *table
 }
 
-// monitoredReader reports bytes as they arrive, since one row can take longer than the source's timeout.
-type monitoredReader struct {
-	io.Reader
-	session *session
-}
-
-func (r monitoredReader) Read(buffer []byte) (int, error) {
-	byteCount, err := r.Reader.Read(buffer)
-	if monitor := r.session.monitor.Load(); monitor != nil {
-		(*monitor).RecordBytes(byteCount)
-	}
-	return byteCount, err
-}
-
-func (c *connector) openSession(ctx context.Context, connectionConfig *pgconn.Config) (*session, error) {
-	s := &session{connector: c}
-	connection, err := connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (*pgconn.PgConn, error) {
-		sessionConfig := *connectionConfig
-		sessionConfig.ConnectTimeout, sessionConfig.DialFunc = cmp.Or(connectionConfig.ConnectTimeout, hostTimeout), dial
-		sessionConfig.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
-			return pgproto3.NewFrontend(monitoredReader{reader, s}, writer)
+func (c *connector) openConnection(ctx context.Context, connectionConfig *pgconn.Config) (_ *connection, err error) {
+	opened := &connection{connector: c, pipeline: pipeline{settingByName: map[string]string{}}}
+	opened.driver, err = connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (*pgconn.PgConn, error) {
+		hostConfig := *connectionConfig
+		hostConfig.ConnectTimeout, hostConfig.DialFunc = cmp.Or(connectionConfig.ConnectTimeout, hostTimeout), dial
+		hostConfig.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
+			return pgproto3.NewFrontend(monitoredReader{reader, &opened.pipeline}, writer)
 		}
-		connection, err := pgconn.ConnectConfig(ctx, &sessionConfig)
+		driver, err := pgconn.ConnectConfig(ctx, &hostConfig)
 		if err != nil {
 			return nil, classifyConnectError(err)
 		}
-		return connection, nil
+		return driver, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.connection = connection
-	s.table, err = s.describeTable(ctx)
-	if err != nil {
-		s.Close()
+	if err := opened.startSession().updateTable(ctx); err != nil {
+		opened.Close()
 		return nil, err
 	}
-	return s, nil
+	return opened, nil
 }
 
-// Ping reads the description of the table, which costs no more round trips than an empty statement. At long intervals
-// it also looks for the indexes again.
-func (s *session) Ping(ctx context.Context) (err error) {
-	s.table, err = s.describeTable(ctx)
-	if err != nil {
+func (c *connection) startSession() *session {
+	return &session{connection: c, table: c.lastTable.Load()}
+}
+
+// Ping reads the description of the table, which costs no more round trips than an empty statement.
+func (c *connection) Ping(ctx context.Context) error { return c.startSession().reloadTable(ctx) }
+
+func (s *session) updateTable(ctx context.Context) error {
+	described, err := s.describeTable(ctx)
+	if err == nil {
+		s.table = described
+		s.lastTable.Store(described)
+	}
+	return err
+}
+
+// reloadTable describes the table again. At long intervals it also looks for the indexes again.
+func (s *session) reloadTable(ctx context.Context) error {
+	if err := s.updateTable(ctx); err != nil {
 		return err
 	}
 	if known := s.connector.indexes.Load(); known != nil && time.Since(known.probeTime) < maxIndexSetAge {
 		return nil
 	}
-	_, err = s.probeIndexes(ctx)
+	_, err := s.probeIndexes(ctx)
 	return err
 }
 
@@ -115,74 +116,62 @@ func (s *session) refreshTable(ctx context.Context) error {
 	if s.table.changeCount == s.connector.changeCount.Load() {
 		return nil
 	}
-	return s.Ping(ctx)
+	return s.reloadTable(ctx)
 }
 
 // getClientEncoding returns the encoding in which the server sends text. A database in SQL_ASCII may hold any bytes,
 // and would fail the statement on the first that is not UTF-8.
 func (s *session) getClientEncoding() string {
-	if s.connection.ParameterStatus("server_encoding") == "SQL_ASCII" {
+	if s.getSetting("server_encoding") == "SQL_ASCII" {
 		return "SQL_ASCII"
 	}
 	return "UTF8"
 }
 
-func (s *session) Close() {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	_ = s.connection.Close(ctx) // The socket is closed whatever the result.
+// execute runs statements in one round trip, and calls readRow with the binary values of each row. The statements are
+// unnamed, so each is planned for its parameters. After an error the connection must take no new session.
+func (s *session) execute(ctx context.Context, readRow func(values [][]byte) error, statements ...statement) error {
+	request, err := s.encodeTransaction(statements)
+	if err != nil {
+		return classifyError(err)
+	}
+	defer profile.FromContext(ctx).StartRequest().End()
+	return s.run(ctx, request, func(firstColumn string, values [][]byte) error {
+		if firstColumn == tableChangedColumn {
+			s.connector.changeCount.Add(1)
+			s.connector.indexes.Store(nil)
+			return source.Errorf(api.SourceUnreachable, "the columns of the table have changed, and will be read again")
+		}
+		return readRow(values)
+	})
 }
 
-// execute runs statements in one round trip, and calls readRow with the binary values of each row. The statements are
-// unnamed, so each is planned for its parameters. After an error the session must be closed.
-func (s *session) execute(ctx context.Context, readRow func(values [][]byte) error, statements ...statement) error {
-	var batch pgconn.Batch
+func (s *session) encodeTransaction(statements []statement) (request []byte, err error) {
+	appendMessages := func(messages ...pgproto3.FrontendMessage) {
+		for _, message := range messages {
+			if err == nil {
+				request, err = message.Encode(request)
+			}
+		}
+	}
+	appendStatement := func(text string, parameters ...[]byte) {
+		appendMessages(&pgproto3.Parse{Query: text}, &pgproto3.Bind{Parameters: parameters, ResultFormatCodes: []int16{pgtype.BinaryFormatCode}},
+			&pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{})
+	}
 	// At a higher level, the snapshot would precede the wait for the table's lock, and a table that is rewritten meanwhile would be empty.
 	// The setting ends with the transaction.
-	batch.ExecParams("SET transaction_isolation = 'read committed'", nil, nil, nil, nil)
+	appendStatement("SET transaction_isolation = 'read committed'")
 	// Only the given statements return columns.
-	batch.ExecParams(configureTransaction, [][]byte{
-		strconv.AppendInt(nil, s.connector.timeout.Milliseconds(), 10),
-		strconv.AppendBool(nil, s.connector.options.RowSecurity),
-		[]byte(s.getClientEncoding()),
-	}, nil, nil, nil)
+	appendStatement(configureTransaction, strconv.AppendInt(nil, s.connector.timeout.Milliseconds(), 10),
+		strconv.AppendBool(nil, s.connector.options.RowSecurity), []byte(s.getClientEncoding()))
 	for _, statement := range statements {
 		for _, name := range statement.disabledPlanTypes {
-			batch.ExecParams("SELECT FROM set_config($1, 'off', true)", [][]byte{[]byte(name)}, nil, nil, nil)
+			appendStatement("SELECT FROM set_config($1, 'off', true)", []byte(name))
 		}
-		batch.ExecParams(statement.text, statement.parameters, nil, nil, []int16{pgtype.BinaryFormatCode})
+		appendStatement(statement.text, statement.parameters...)
 	}
-	s.monitor.Store(new(source.GetMonitor(ctx)))
-	defer s.monitor.Store(nil)
-	recorder := profile.FromContext(ctx)
-	span := recorder.StartRequest()
-	defer span.End()
-	results := s.connection.ExecBatch(ctx, &batch)
-	for results.NextResult() {
-		rows := results.ResultReader()
-		for rows.NextRow() {
-			if len(rows.Values()) == 0 {
-				continue
-			}
-			if rows.FieldDescriptions()[0].Name == tableChangedColumn {
-				s.connector.changeCount.Add(1)
-				s.connector.indexes.Store(nil)
-				return source.Errorf(api.SourceUnreachable, "the columns of the table have changed, and will be read again")
-			}
-			byteCount := 0
-			for _, value := range rows.Values() {
-				byteCount += len(value)
-			}
-			recorder.AddBytes(byteCount)
-			if err := readRow(rows.Values()); err != nil {
-				return err
-			}
-		}
-		if _, err := rows.Close(); err != nil {
-			return classifyError(err)
-		}
-	}
-	return classifyError(results.Close())
+	appendMessages(&pgproto3.Sync{})
+	return request, err
 }
 
 // failureBySQLState is keyed by a code or by its two-character class.

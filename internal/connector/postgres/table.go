@@ -179,9 +179,9 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 	}
 
 	t := &table{schema: s.connector.capabilities.Schema, locale: locale{
-		serverEncoding: s.connection.ParameterStatus("server_encoding"), clientEncoding: s.getClientEncoding(),
-		isDayFirst:  strings.Contains(s.connection.ParameterStatus("DateStyle"), "DMY"),
-		isYearFirst: strings.Contains(s.connection.ParameterStatus("DateStyle"), "YMD"),
+		serverEncoding: s.getSetting("server_encoding"), clientEncoding: s.getClientEncoding(),
+		isDayFirst:  strings.Contains(s.getSetting("DateStyle"), "DMY"),
+		isYearFirst: strings.Contains(s.getSetting("DateStyle"), "YMD"),
 	}}
 	t.changeCount, t.maxRowBytes = changeCount, s.connector.capabilities.MaxRowBytes
 	t.verification = statement{text: verifyColumns, parameters: describe.parameters}

@@ -28,7 +28,7 @@ func (e *environment) startFedsearchOnOpenSearch(b *testing.B) product {
 
 func (e *environment) startFedsearchOnPostgres(b *testing.B) product {
 	return e.startFedsearch(b, e.postgres.Instance,
-		"type: postgres, dsn: 'postgres://postgres@%s/postgres?sslmode=disable', table: %s, id_column: id, limits: {max_concurrency: 32}")
+		"type: postgres, dsn: 'postgres://postgres@%s/postgres?sslmode=disable', table: %s, id_column: id")
 }
 
 // startFedsearch starts one node. keysFormat takes the address and the name of a source.

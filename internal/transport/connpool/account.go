@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -65,13 +66,22 @@ type member struct {
 	// silenceTimer runs from the first operation that no reply has followed. minDialDuration is that of the fastest dial, or 0.
 	silenceTimer    *time.Timer
 	minDialDuration time.Duration
+	// busy holds the connections in use. briefDuration is that of the last brief operation.
+	busy          map[*resource]struct{}
+	briefDuration time.Duration
+	// pipelineCapacity is the number of operations beyond the first that the busy connections can hold. It is read without the mutex.
+	pipelineCapacity atomic.Int64
 }
 
 type resource struct {
 	Connection
 	member     *member
 	generation int
-	idleTime   time.Time
+	// progressTime is when the connection was last taken while idle, or an operation on it ended.
+	idleTime, progressTime time.Time
+	// userCount counts its operations, and slowCount those that are not brief.
+	userCount, slowCount int
+	isBroken             bool
 }
 
 // joinAccount returns an account of its own for the empty key.
@@ -97,9 +107,9 @@ func (a *account) leave() {
 	}
 }
 
-// release closes the connection if err is set.
-func (m *member) release(r *resource, err error) {
-	a := m.account
+// release closes the connection after its last operation if err is set.
+func (m *member) release(ended usage, err error) {
+	a, r := m.account, ended.resource
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !errors.Is(err, context.Canceled) {
@@ -107,13 +117,16 @@ func (m *member) release(r *resource, err error) {
 	}
 	// What broke this connection, such as a restart of the server, has probably broken the others too.
 	// A retry must not pick one of them.
-	if hasCode(err, api.SourceUnreachable) {
+	if hasCode(err, api.SourceUnreachable) && !r.isBroken {
 		m.generation++
 		m.closeIdle()
 	}
-	if err != nil || r.generation != m.generation {
+	r.isBroken = r.isBroken || err != nil
+	switch isLast := m.endUsage(ended); {
+	case !isLast:
+	case r.isBroken || r.generation != m.generation:
 		a.closeResource(r)
-	} else {
+	default:
 		r.idleTime, a.idle = time.Now(), append(a.idle, r)
 	}
 	m.rebalance()
@@ -232,7 +245,7 @@ func (m *member) addConnection(w *waiter) {
 	}
 	r := &resource{Connection: connection, member: m, generation: m.generation, idleTime: time.Now()}
 	if a.removeWaiter(w) {
-		w.granted <- grant{resource: r}
+		w.granted <- grant{usage: m.startUsage(r, w.isBrief)}
 	} else {
 		a.idle = append(a.idle, r)
 	}

@@ -44,21 +44,23 @@ type Size struct {
 	// hold at most AccountMax connections, or Max if that is greater.
 	AccountKey string
 	AccountMax int
+	// PipelineDepth, if above 1, is the number of operations that may use one connection concurrently (pipeline.go).
+	PipelineDepth int
 	// IsStandby makes the pool keep no idle connection before KeepWarm, because the source's owner may need all that the server allows.
 	IsStandby bool
 }
 
 // DivideSize returns one node's share of the connections of the fleet. limits.max_concurrency replaces
-// defaults.Max. A node whose share is less than one connection opens one on demand, and keeps none warm.
+// defaults.Max, and rules out pipelining because it bounds the requests in flight. A node whose share is less than one connection opens one on demand, and keeps none warm.
 func DivideSize(defaults Size, settings *config.Source, environment source.Environment) Size {
 	if limit := settings.Limits.MaxConcurrency; limit > 0 {
-		defaults.Max = limit
+		defaults.Max, defaults.PipelineDepth = limit, 0
 	}
 	fleetSize := max(1, environment.FleetSize)
 	share := defaults.Max / fleetSize
 	return Size{
 		Max: max(1, share), Warm: min(share, defaults.Warm), IsStandby: environment.HasPeers,
-		AccountKey: defaults.AccountKey, AccountMax: defaults.AccountMax / fleetSize,
+		PipelineDepth: defaults.PipelineDepth, AccountKey: defaults.AccountKey, AccountMax: defaults.AccountMax / fleetSize,
 	}
 }
 
@@ -79,9 +81,6 @@ func New[C Connection](size Size, connect func(context.Context) (C, error)) (*Po
 func (p *Pool[C]) KeepWarm(ctx context.Context) {
 	p.keepWarm(ctx, func(context.Context) []string { return []string{p.login} })
 }
-
-// GetMaxSize returns the number of connections that may be open at once.
-func (p *Pool[C]) GetMaxSize() int { return p.size.Max }
 
 // Close closes the connections once the operations in flight have ended.
 func (p *Pool[C]) Close() { p.close() }

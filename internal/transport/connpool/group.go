@@ -64,7 +64,7 @@ func (g *Group[C]) Close() { g.group.close() }
 
 func (g *group) getMember(login string) *member {
 	if g.memberByLogin[login] == nil {
-		g.memberByLogin[login] = &member{group: g, login: login}
+		g.memberByLogin[login] = &member{group: g, login: login, busy: map[*resource]struct{}{}}
 	}
 	return g.memberByLogin[login]
 }
@@ -118,15 +118,15 @@ func (g *group) setWarmLogins(logins []string) {
 // pingIdleConnections checks one connection at a time, so that a request finds the others idle.
 func (g *group) pingIdleConnections(ctx context.Context) {
 	dueTime := time.Now().Add(-maintenanceInterval)
-	for r := g.takeDueConnection(dueTime); r != nil; r = g.takeDueConnection(dueTime) {
+	for r := g.takeDueConnection(dueTime); r.resource != nil; r = g.takeDueConnection(dueTime) {
 		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
 		r.member.release(r, r.Ping(pingContext))
 		cancel()
 	}
 }
 
-// takeDueConnection returns a warm connection that has been idle since dueTime, or nil. It closes the surplus ones.
-func (g *group) takeDueConnection(dueTime time.Time) *resource {
+// takeDueConnection returns a warm connection that has been idle since dueTime, or the zero value. It closes the surplus ones.
+func (g *group) takeDueConnection(dueTime time.Time) usage {
 	a := g.account
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -134,10 +134,10 @@ func (g *group) takeDueConnection(dueTime time.Time) *resource {
 	for {
 		r := a.takeIdleAt(slices.IndexFunc(a.idle, func(r *resource) bool { return r.member.group == g && !r.idleTime.After(dueTime) }))
 		if r == nil {
-			return nil
+			return usage{}
 		}
 		if r.member.slotCount <= r.member.warmCount && a.countWarmConnections(r) <= g.accountWarmCount {
-			return r
+			return r.member.startUsage(r, false)
 		}
 		a.closeResource(r)
 	}

@@ -39,18 +39,19 @@ func (m *member) checkSilence() {
 	a.mutex.Lock()
 	m.silenceTimer = nil
 	r := a.takeIdleAt(a.findIdle(&waiter{member: m}))
-	timeout := 2 * m.getSilenceDelay()
-	a.mutex.Unlock()
 	if r == nil {
+		a.mutex.Unlock()
 		return
 	}
+	ping, timeout := m.startUsage(r, false), 2*m.getSilenceDelay()
+	a.mutex.Unlock()
 	ctx, cancel := sleep.WithRunningTimeout(context.Background(), timeout)
 	defer cancel()
 	if r.Ping(ctx) == nil {
-		m.release(r, nil)
+		m.release(ping, nil)
 		return
 	}
-	m.release(r, errSilent)
+	m.release(ping, errSilent)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	m.dialWarmConnections()

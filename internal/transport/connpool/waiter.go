@@ -14,9 +14,9 @@ import (
 type waiter struct {
 	member *member
 	// getCost is nil if every connection of the member is equally good.
-	getCost             func(Connection) int
-	hasDial, wasRefused bool
-	granted             chan grant
+	getCost                      func(Connection) int
+	hasDial, wasRefused, isBrief bool
+	granted                      chan grant
 
 	recorder *profile.Source
 	monitor  source.Monitor
@@ -26,15 +26,16 @@ type waiter struct {
 }
 
 type grant struct {
-	resource *resource
-	err      error
+	usage usage
+	err   error
 }
 
 // acquire returns a connection, which the caller passes to release.
-func (m *member) acquire(ctx context.Context) (*resource, error) {
+func (m *member) acquire(ctx context.Context) (usage, error) {
 	a := m.account
 	w := &waiter{member: m, granted: make(chan grant, 1), recorder: profile.FromContext(ctx), monitor: source.GetMonitor(ctx)}
 	w.getCost, _ = ctx.Value(preferenceKey{}).(func(Connection) int)
+	w.isBrief, _ = ctx.Value(briefKey{}).(bool)
 	a.mutex.Lock()
 	a.waiters = append(a.waiters, w)
 	a.dispatch()
@@ -42,7 +43,7 @@ func (m *member) acquire(ctx context.Context) (*resource, error) {
 	defer w.finishWait()
 	select {
 	case result := <-w.granted:
-		return result.resource, result.err
+		return result.usage, result.err
 	case <-ctx.Done():
 	}
 	a.mutex.Lock()
@@ -51,10 +52,10 @@ func (m *member) acquire(ctx context.Context) (*resource, error) {
 	if !wasWaiting {
 		result := <-w.granted
 		if result.err == nil {
-			m.release(result.resource, nil)
+			m.release(result.usage, nil)
 		}
 	}
-	return nil, ctx.Err()
+	return usage{}, ctx.Err()
 }
 
 // recordWait reports what w waits for. Time in the queue is not the source's, so it does not count toward the timeout.
@@ -117,7 +118,7 @@ func (a *account) serveWaiter(w *waiter) bool {
 		w.granted <- grant{err: errClosed}
 		return true
 	case idleIndex >= 0:
-		w.granted <- grant{resource: a.takeIdleAt(idleIndex)}
+		w.granted <- grant{usage: m.startUsage(a.takeIdleAt(idleIndex), w.isBrief)}
 		m.watchSilence()
 		return true
 	case m.hasLoginFailure() && m.slotCount == m.dialCount:
@@ -125,14 +126,29 @@ func (a *account) serveWaiter(w *waiter) bool {
 		m.retryLogin()
 		w.granted <- grant{err: m.loginFailure}
 		return true
-	case w.hasDial || m.slotCount >= m.size.Max || m.hasLoginFailure():
+	}
+	joinable := m.findJoinable()
+	if joinable == nil {
+		a.growPool(m, w)
+		return false
+	}
+	w.granted <- grant{usage: m.startUsage(joinable, w.isBrief)}
+	if !w.hasDial {
+		a.growPool(m, nil)
+	}
+	return true
+}
+
+// growPool starts a dial if m may have another connection. It is for w, unless that is nil.
+func (a *account) growPool(m *member, w *waiter) {
+	switch {
+	case w != nil && w.hasDial || m.slotCount >= m.size.Max || m.hasLoginFailure():
 	case m.hasAccountRoom():
 		m.startDial(w)
 	case len(a.idle) > 0 && (m.slotCount == 0 || time.Since(a.idle[0].idleTime) >= minEvictionAge):
 		a.closeResource(a.takeIdleAt(0))
 		m.startDial(w)
 	}
-	return false
 }
 
 func (m *member) hasLoginFailure() bool {

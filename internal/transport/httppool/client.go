@@ -136,6 +136,14 @@ func (c *Client) Send(ctx context.Context, request *Request) (*http.Response, er
 	return response, err
 }
 
+// GetCapacity returns the number of requests that MaxConnections connections can carry.
+func (c *Client) GetCapacity() int {
+	if c.isHTTP2.Load() {
+		return c.http1.options.MaxConnections * initialMaxStreamCount
+	}
+	return c.http1.options.MaxConnections
+}
+
 // KeepWarm holds WarmConnections open, and opens more ahead of demand, until ctx is done. It sends no request.
 func (c *Client) KeepWarm(ctx context.Context) {
 	c.warmerCount.Add(1)

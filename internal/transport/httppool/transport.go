@@ -72,6 +72,15 @@ func (t *Transport) KeepWarm(ctx context.Context, address *url.URL) {
 	}
 }
 
+// GetCapacity is Client.GetCapacity for the origin of address. Invalid options are left to the first request to report.
+func (t *Transport) GetCapacity(address *url.URL) int {
+	client, err := t.getClient(url.URL{Scheme: address.Scheme, Host: address.Host})
+	if err != nil {
+		return 1
+	}
+	return client.GetCapacity()
+}
+
 func (t *Transport) getClient(origin url.URL) (*Client, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -57,6 +57,11 @@ func KeepWarm(ctx context.Context, client *http.Client, address *url.URL) {
 	client.Transport.(warmer).KeepWarm(ctx, address)
 }
 
+// GetCapacity returns the number of requests that client, which BuildClient has returned, can have in flight to the server at address.
+func GetCapacity(client *http.Client, address *url.URL) int {
+	return client.Transport.(interface{ GetCapacity(*url.URL) int }).GetCapacity(address)
+}
+
 type authorizingTransport struct {
 	*httppool.Transport
 	authorizer Authorizer

@@ -1,0 +1,78 @@
+package scheduler
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/config"
+)
+
+// loadResult describes the reads of one call of offerLoad.
+type loadResult struct {
+	sync.Mutex
+	servedCount, failedCount int
+	maxLatency               time.Duration
+}
+
+// offerLoad starts reads of caller at a fixed rate, and returns after duration. Their results are complete once calls has ended.
+func offerLoad(calls *sync.WaitGroup, p *Policy, s *modelSource, caller string, rate int, duration time.Duration) *loadResult {
+	measured := new(loadResult)
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second / time.Duration(rate)) {
+		calls.Go(func() {
+			startTime := time.Now()
+			_, err := Execute(context.Background(), p, Call{Caller: caller}, func(ctx context.Context) (any, error) { return nil, s.fetchRows(ctx, 1) })
+			measured.Lock()
+			defer measured.Unlock()
+			if err != nil {
+				measured.failedCount++
+				return
+			}
+			measured.servedCount++
+			measured.maxLatency = max(measured.maxLatency, time.Since(startTime))
+		})
+	}
+	return measured
+}
+
+func TestOverloadOfASourceWithoutLimitsQueuesFairlyOnTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The source serves 100 requests a second.
+		p, s := newPolicy(config.Source{}, 1), newModelSource(conditions{roundTrip: 100 * time.Millisecond, workerCount: 4, rowTime: 40 * time.Millisecond})
+		var calls sync.WaitGroup
+		var light *loadResult
+		offerLoad(&calls, p, s, "busy", 70, 5*time.Second)
+		calls.Go(func() {
+			time.Sleep(5 * time.Second)
+			light = offerLoad(&calls, p, s, "light", 2, 25*time.Second)
+		})
+		burst := offerLoad(&calls, p, s, "busy", 200, 30*time.Second)
+		offerLoad(&calls, p, s, "busy", 50, 15*time.Second)
+		after := offerLoad(&calls, p, s, "busy", 70, 5*time.Second)
+		calls.Wait()
+		assert.Zero(t, light.failedCount)
+		assert.Less(t, light.maxLatency, 1500*time.Millisecond)
+		assert.Greater(t, burst.servedCount, 2900)
+		assert.Less(t, burst.maxLatency, testTimeout+1500*time.Millisecond)
+		assert.Zero(t, after.failedCount)
+		assert.Less(t, after.maxLatency, 200*time.Millisecond)
+	})
+}
+
+func TestSourceThatBecomesSlowWithoutAQueueServesEveryRead(t *testing.T) {
+	for _, step := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			p, s := newPolicy(config.Source{}, 1), newModelSource(conditions{roundTrip: 100 * time.Millisecond, latencyStep: step, jitter: 50 * time.Millisecond})
+			var calls sync.WaitGroup
+			change := offerLoad(&calls, p, s, "busy", 200, 30*time.Second)
+			after := offerLoad(&calls, p, s, "busy", 200, 5*time.Second)
+			calls.Wait()
+			assert.Zero(t, change.failedCount+after.failedCount, step)
+			assert.LessOrEqual(t, after.maxLatency, step+150*time.Millisecond, step)
+		})
+	}
+}

@@ -213,6 +213,12 @@ func (f *Fleet) getCandidates(key string) []*link.Peer {
 	return current.listPeers(rankAddresses(key, current.addresses))
 }
 
+// CountNodeSourcePairs returns the number of nodes times the number of sources.
+func (f *Fleet) CountNodeSourcePairs() int {
+	current := f.view.Load()
+	return len(current.addresses) * len(current.sourceByDigest) / 2 // Each source has two digests.
+}
+
 // WrapHandler returns a handler that accepts links while the node has sources to serve, and passes every other
 // request to next.
 func (f *Fleet) WrapHandler(next http.Handler) http.Handler {

@@ -236,3 +236,24 @@ func TestFailedSearchBringsTheProbeOfALargeFleetForward(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeFleetPollsWithinItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sourceCount, nodeCount, seconds = 1000, 200, 240
+		var pollCount atomic.Int64
+		var poller *Poller
+		for range sourceCount {
+			poller = NewWatcher(Options{Name: healthy.Source}).NewPoller(func(context.Context) (api.SourceHealth, error) {
+				pollCount.Add(1)
+				return healthy, nil
+			})
+			poller.CountFleetPollers = func() int { return sourceCount * nodeCount }
+			go poller.Run(t.Context())
+		}
+		time.Sleep(time.Second)
+		assert.Less(t, pollCount.Load(), int64(sourceCount/10))
+		time.Sleep(seconds * time.Second)
+		assert.InEpsilon(t, maxFleetPollRate, pollCount.Load()*nodeCount/seconds, 0.05)
+		assert.Equal(t, healthy, poller.GetHealth())
+	})
+}

@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	unknownPollInterval = time.Second
 	// reportLifetime is how long a node relies on one poll.
 	reportLifetime = 30 * time.Second
+	// maxFleetPollRate bounds the polls a second of a whole fleet. A larger one polls less often, and its reports last longer.
+	maxFleetPollRate = 2500
 	// watchDuration is how long a node that was polled is the watching one.
 	watchDuration = 3 * pollInterval
 )
@@ -24,6 +27,9 @@ type FetchFunc func(ctx context.Context) (api.SourceHealth, error)
 
 // Poller keeps this node's copy of the health of one source. It is safe for concurrent use.
 type Poller struct {
+	// CountFleetPollers, if set before Run, returns the number of nodes times the number of sources.
+	CountFleetPollers func() int
+
 	sourceName string
 	fetch      FetchFunc
 	report     atomic.Pointer[timedHealth]
@@ -41,19 +47,26 @@ func (w *Watcher) NewPoller(fetch FetchFunc) *Poller {
 
 // Run polls until ctx is done. A failed poll says nothing about the source, so it only lets the last report expire.
 func (p *Poller) Run(ctx context.Context) {
-	for {
+	// The pollers of a large fleet spread over the interval, so that they do not all start together.
+	for delay := rand.N(p.getExtraDelay() + 1); sleep.For(ctx, delay) == nil; {
 		health, err := p.fetch(ctx)
+		extraDelay := p.getExtraDelay()
 		if err == nil {
-			p.report.Store(&timedHealth{health: health, expiryTime: time.Now().Add(reportLifetime)})
+			p.report.Store(&timedHealth{health: health, expiryTime: time.Now().Add(reportLifetime + 2*extraDelay)})
 		}
-		delay := pollInterval
+		delay = pollInterval + extraDelay
 		if p.GetHealth().Status == api.HealthUnknown {
-			delay = unknownPollInterval
-		}
-		if err := sleep.For(ctx, delay); err != nil {
-			return
+			delay = unknownPollInterval + extraDelay
 		}
 	}
+}
+
+// getExtraDelay returns what maxFleetPollRate adds to pollInterval.
+func (p *Poller) getExtraDelay() time.Duration {
+	if p.CountFleetPollers == nil {
+		return 0
+	}
+	return max(time.Duration(p.CountFleetPollers())*time.Second/maxFleetPollRate-pollInterval, 0)
 }
 
 // GetHealth returns the last report. It performs no I/O.

@@ -61,6 +61,7 @@ func (n *node) newOpenSource(settings *config.Source, environment source.Environ
 		opened.Connector = opened.fleetSource
 		opened.fleetSource.ServeHealth = opened.watcher.Check
 		opened.poller = opened.watcher.NewPoller(opened.fleetSource.FetchHealth)
+		opened.poller.CountFleetPollers = n.fleet.CountNodeSourcePairs
 	}
 	return opened, nil
 }

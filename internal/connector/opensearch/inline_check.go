@@ -149,7 +149,7 @@ func (r *hitReader) readMultiSearchReply(body io.Reader) error {
 		if name != "responses" {
 			return r.decodeValue(nil)
 		}
-		return r.readContainer('[', func() error {
+		return r.readContainer('[', ']', func() error {
 			if responseCount++; responseCount == 1 {
 				return r.readResponse()
 			}

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strconv"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
@@ -60,7 +63,11 @@ type hit struct {
 	Ignored []string                     `json:"_ignored"`
 	Sort    []json.RawMessage            `json:"sort"`
 	// InnerHits holds the nested objects that have a time, by its path.
-	InnerHits map[string]struct{ Hits struct{ Hits []hit } } `json:"inner_hits"`
+	InnerHits map[string]struct {
+		Hits struct {
+			Hits []hit `json:"hits"`
+		} `json:"hits"`
+	} `json:"inner_hits"`
 }
 
 // hitBody bounds the bytes of each hit of a reply, and charges memory for the largest.
@@ -106,7 +113,7 @@ type hitReader struct {
 	shards *shardCounts
 
 	body    hitBody
-	decoder *json.Decoder
+	decoder *jsontext.Decoder
 	builder store.RowBuilder
 	row     source.Row
 	// hasExtremeID is true once a hit had one of missingSortValues as its id.
@@ -128,7 +135,8 @@ func (r *hitReader) readReply(body io.Reader) error {
 func (r *hitReader) openReply(body io.Reader) {
 	r.body.reader, r.body.byteCount, r.body.err = body, 0, nil
 	r.body.maxByteCount = r.connector.capabilities.MaxRowBytes + maxUnusedHitBytes
-	r.decoder = json.NewDecoder(&r.body)
+	// A document holds whatever its writer sent, and the checks of a row come later.
+	r.decoder = jsontext.NewDecoder(&r.body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
 // readResponse reads the object that answers one search.
@@ -167,7 +175,7 @@ func (r *hitReader) readResponse() error {
 
 // readEnd verifies the checksum of gzip and the counts of shards, and lets the connection be used again.
 func (r *hitReader) readEnd() error {
-	if _, err := r.decoder.Token(); !errors.Is(err, io.EOF) {
+	if _, err := r.decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return r.classifyError(err)
 	}
 	return r.shards.checkComplete()
@@ -182,39 +190,41 @@ func (r *hitReader) classifyError(err error) error {
 
 // decodeValue skips the value if target is nil.
 func (r *hitReader) decodeValue(target any) error {
+	var err error
 	if target == nil {
-		target = new(json.RawMessage)
+		err = r.decoder.SkipValue()
+	} else {
+		err = jsonv2.UnmarshalDecode(r.decoder, target)
 	}
-	if err := r.decoder.Decode(target); err != nil {
+	if err != nil {
 		return r.classifyError(err)
 	}
 	return nil
 }
 
-// readContainer calls readItem for each item of the object or array that opening starts.
-func (r *hitReader) readContainer(opening json.Delim, readItem func() error) error {
-	if token, err := r.decoder.Token(); token != opening {
+// readContainer calls readItem for each item of the object or array between opening and closing.
+func (r *hitReader) readContainer(opening, closing jsontext.Kind, readItem func() error) error {
+	if token, err := r.decoder.ReadToken(); token.Kind() != opening {
 		return r.classifyError(err)
 	}
-	for r.decoder.More() {
+	for kind := r.decoder.PeekKind(); kind != closing && kind != jsontext.KindInvalid; kind = r.decoder.PeekKind() {
 		if err := readItem(); err != nil {
 			return err
 		}
 	}
-	if _, err := r.decoder.Token(); err != nil {
+	if _, err := r.decoder.ReadToken(); err != nil {
 		return r.classifyError(err)
 	}
 	return nil
 }
 
 func (r *hitReader) readObject(readMember func(name string) error) error {
-	return r.readContainer('{', func() error {
-		token, err := r.decoder.Token()
-		name, ok := token.(string)
-		if !ok {
+	return r.readContainer('{', '}', func() error {
+		token, err := r.decoder.ReadToken()
+		if err != nil {
 			return r.classifyError(err)
 		}
-		return readMember(name)
+		return readMember(token.String())
 	})
 }
 
@@ -222,7 +232,7 @@ func (r *hitReader) readHits(name string) error {
 	if name != "hits" {
 		return r.decodeValue(nil)
 	}
-	return r.readContainer('[', r.readHit)
+	return r.readContainer('[', ']', r.readHit)
 }
 
 func (r *hitReader) readHit() error {

@@ -49,13 +49,9 @@ func (f fixture) testPipelinedTransactionsReceiveTheirOwnReplies(t *testing.T) {
 				// The long parameter and the long replies fill the socket's buffers in both directions.
 				texts, err := selectTexts(t.Context(), opened, "SELECT $1::text FROM generate_series(1, 3000 / $2::int) WHERE $3::text <> ''",
 					[]byte(tag), []byte(strconv.Itoa(index%4)), bytes.Repeat([]byte("x"), 100_000))
-				switch index % 4 {
-				case 0:
-					assert.ErrorContains(t, err, "SQLSTATE 22012")
-				case 1:
-					assert.ErrorContains(t, err, "too many rows")
-				default:
-					assert.NoError(t, err)
+				if expected, shouldFail := map[int]string{0: "SQLSTATE 22012", 1: "too many rows"}[index%4]; shouldFail {
+					assert.ErrorContains(t, err, expected)
+				} else if assert.NoError(t, err) {
 					assert.Equal(t, slices.Repeat([]string{tag}, 3000/(index%4)), texts)
 				}
 			})

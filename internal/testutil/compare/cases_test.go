@@ -122,7 +122,7 @@ func loadCase(b *testing.B, servers environment, loaded searchCase) *environment
 	}
 	slices.SortFunc(e.rows, func(left, right testserver.CorpusRow) int { return left.Time.Compare(right.Time) })
 	// The last third is left for the pages after the last start position.
-	e.startInterval = min(maxStartInterval, len(e.rows)*2/3/startCount)
+	e.startInterval = min(maxStartInterval, max(len(e.rows)*2/3/startCount, pageSize+1))
 	return e
 }
 

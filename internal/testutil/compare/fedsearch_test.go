@@ -77,12 +77,16 @@ func (e *environment) startFedsearch(b *testing.B, sources *testserver.Instance,
 
 func (e *environment) listStartTokens(b *testing.B, nodeClient *client.Client) []string {
 	tokens := make([]string, startCount)
-	request := api.SearchRequest{Query: cmp.Or(e.word, "*"), Order: api.OrderOldest, PageSize: new(e.startInterval)}
+	request := api.SearchRequest{Query: cmp.Or(e.word, "*"), Order: api.OrderOldest}
 	for index := range tokens {
-		page, err := nodeClient.Search(b.Context(), request)
-		require.NoError(b, err)
-		require.Len(b, page.Rows, e.startInterval)
-		tokens[index], request = page.NextPageToken, api.SearchRequest{PageToken: page.NextPageToken}
+		// A token holds a forecast for a next page of its own page's size, so each start follows a page of pageSize.
+		for _, size := range []int{e.startInterval - pageSize, pageSize} {
+			request.PageSize = &size
+			page, err := nodeClient.Search(b.Context(), request)
+			require.NoError(b, err)
+			require.Len(b, page.Rows, size)
+			tokens[index], request = page.NextPageToken, api.SearchRequest{PageToken: page.NextPageToken}
+		}
 	}
 	return tokens
 }

@@ -107,6 +107,9 @@ func (t *Transport) CloseIdleConnections() {
 	t.clientByOrigin = nil
 }
 
+// gzipPool spares each reply the 40 KB of a decoder, which is ten times a small reply.
+var gzipPool = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
 // transportBody decodes gzip from its first read if decoded is nil. It may be closed more than once.
 type transportBody struct {
 	encoded  io.ReadCloser
@@ -119,8 +122,8 @@ func (b *transportBody) Read(buffer []byte) (int, error) {
 		return 0, http.ErrBodyReadAfterClose
 	}
 	if b.decoded == nil {
-		decoder, err := gzip.NewReader(b.encoded)
-		if err != nil {
+		decoder := gzipPool.Get().(*gzip.Reader)
+		if err := decoder.Reset(b.encoded); err != nil {
 			return 0, err
 		}
 		b.decoded = decoder
@@ -133,5 +136,8 @@ func (b *transportBody) Close() error {
 		return nil
 	}
 	b.isClosed = true
+	if decoder, isGzip := b.decoded.(*gzip.Reader); isGzip {
+		gzipPool.Put(decoder)
+	}
 	return b.encoded.Close()
 }

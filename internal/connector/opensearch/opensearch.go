@@ -86,6 +86,7 @@ type connector struct {
 	verifiedMapping           atomic.Pointer[mapping]
 	isSettingsEndpointRefused atomic.Bool
 	inlineCheckSupport        atomic.Int32
+	replySizes                replySizes
 }
 
 // Open returns the connector of a source of type opensearch.
@@ -278,6 +279,9 @@ func (c *connector) sendLines(
 		return nil, httpsource.ClassifyTransportError(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if isUncompressed(ctx) {
+		request.Header.Set("Accept-Encoding", "identity")
+	}
 	if len(lines) > 1 {
 		request.Header.Set("Content-Type", "application/x-ndjson")
 	}

@@ -122,6 +122,7 @@ type hitReader struct {
 	// lastKey is the key of the last hit, or the one after which the page starts.
 	lastKey           *keyset.Key
 	remainingHitCount int
+	maxHitBytes       int64
 }
 
 func (r *hitReader) readReply(body io.Reader) error {
@@ -237,9 +238,11 @@ func (r *hitReader) readHits(name string) error {
 
 func (r *hitReader) readHit() error {
 	var current hit
+	startOffset := r.decoder.InputOffset()
 	if err := r.decodeValue(&current); err != nil {
 		return err
 	}
+	r.maxHitBytes = max(r.maxHitBytes, r.decoder.InputOffset()-startOffset)
 	r.body.byteCount = 0
 	key, err := r.parseKey(current.Sort)
 	if err != nil {

@@ -54,6 +54,8 @@ func (r *hitReader) searchRemainingHits(ctx context.Context, request source.Page
 	}
 	body["size"] = r.remainingHitCount
 	r.connector.addProjection(body, r.mapping, request, r.filtering != filterNever)
+	ctx = r.connector.replySizes.selectEncoding(ctx, r.remainingHitCount)
+	defer r.recordHitSize()
 	if r.check.isInline {
 		return r.searchWithInlineCheck(ctx, body)
 	}

@@ -57,9 +57,12 @@ func KeepWarm(ctx context.Context, client *http.Client, address *url.URL) {
 	client.Transport.(warmer).KeepWarm(ctx, address)
 }
 
-// GetCapacity returns the number of requests that client, which BuildClient has returned, can have in flight to the server at address.
+// GetCapacity returns the number of requests that client can have in flight to the server at address.
 func GetCapacity(client *http.Client, address *url.URL) int {
-	return client.Transport.(interface{ GetCapacity(*url.URL) int }).GetCapacity(address)
+	if pool, isPool := client.Transport.(interface{ GetCapacity(*url.URL) int }); isPool {
+		return pool.GetCapacity(address)
+	}
+	return defaultMaxConnections
 }
 
 type authorizingTransport struct {

@@ -89,3 +89,4 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [verifier](verifier.md) | One verifier decides which rows are new |
 | [web-ledger](web-ledger.md) | The web page's ledger |
 | [web-page](web-page.md) | The web page |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes on 200 nodes |

@@ -41,6 +41,7 @@ func openEndpoint(settings *config.Source, environment source.Environment, o *op
 		Dialer:            dialer,
 		UnencryptedHTTP2:  o.HTTP2,
 		WarmConnections:   o.WarmConnections,
+		IsWarmCountFixed:  o.isWarmCountFixed,
 		MaxConnections:    o.MaxConnections,
 		WaitsForCancelled: settings.Limits.MaxConcurrency > 0,
 		DialTimeout:       environment.Timeout,

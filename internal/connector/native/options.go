@@ -65,6 +65,8 @@ type options struct {
 	MaxConnections  int  `yaml:"max_connections"`
 
 	ordering source.Ordering
+	// isWarmCountFixed is true if warm_connections differs from its default.
+	isWarmCountFixed bool
 }
 
 // decodeOptions takes the defaults of cursor_type, count and compression from typeDefaults.
@@ -80,9 +82,11 @@ func decodeOptions(settings *config.Source, fleetSize int, typeDefaults options)
 	if limit := settings.Limits.MaxConcurrency; limit > 0 {
 		o.MaxConnections = max(limit/fleetSize, 1)
 	}
+	defaultWarmCount := o.WarmConnections
 	if err := settings.DecodeOptions(o); err != nil {
 		return nil, err
 	}
+	o.isWarmCountFixed = o.WarmConnections != defaultWarmCount
 	return o, o.validate(settings)
 }
 

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/sha256"
+	"io"
 	"maps"
 	"os"
 	"time"
@@ -22,10 +23,20 @@ func (f FileSet) Add(path string) string {
 		return path
 	}
 	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
-		content, _ := os.ReadFile(path)
-		f[path] = sha256.Sum256(content)
+		f[path] = hashFile(path)
 	}
 	return path
+}
+
+// hashFile holds no copy of the file, which would be garbage at every poll.
+func hashFile(path string) [sha256.Size]byte {
+	hash := sha256.New()
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		var buffer [4 << 10]byte
+		_, _ = io.CopyBuffer(hash, struct{ io.Reader }{file}, buffer[:]) // A file that fails to be read counts as its prefix.
+	}
+	return [sha256.Size]byte(hash.Sum(nil))
 }
 
 // Merge adds the records of later whose paths f lacks.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -166,6 +167,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, files daemon.Fi
 		defer close(watcherDone)
 		n.current.Load().startPollers()
 		n.current.Load().warm(ctx)
+		debug.FreeOSMemory() // An idle node would otherwise keep the garbage of its start.
 		n.server.AdvancePhase(server.PhaseReady)
 		n.watchFiles(ctx, files)
 	}()

@@ -31,12 +31,17 @@ const (
 	demandWindow = 10 * time.Second
 	// minimalWarmCount leaves a hedge another connection.
 	minimalWarmCount = 2
+	// processWarmBudget is divided among the warm clients of a process whose WarmConnections is a default. It binds from about 170 sources on.
+	processWarmBudget = 2048
 	// idleTimeout is how long the last connections stay open without KeepWarm. A new one costs 1 to 3 round trips.
 	idleTimeout = 5 * time.Minute
 	// redialDelay pauses the dials ahead of demand after a dial has failed or the server has refused to keep a
 	// connection.
 	redialDelay = time.Second
 )
+
+// processWarmerCount counts the clients that have a running call of KeepWarm.
+var processWarmerCount atomic.Int64
 
 // ErrClosed is the error of a request that needs a connection after Close.
 var ErrClosed = errors.New("httppool: client is closed")
@@ -52,6 +57,8 @@ type Options struct {
 	UnencryptedHTTP2 bool
 	// WarmConnections is the least number of connections that KeepWarm holds open.
 	WarmConnections int
+	// IsWarmCountFixed exempts WarmConnections from processWarmBudget.
+	IsWarmCountFixed bool
 	// BurstConnections, if set, is the number of connections that one reply needs at once. They are opened without a ramp.
 	BurstConnections int
 	MaxConnections   int
@@ -146,8 +153,14 @@ func (c *Client) GetCapacity() int {
 
 // KeepWarm holds WarmConnections open, and opens more ahead of demand, until ctx is done. It sends no request.
 func (c *Client) KeepWarm(ctx context.Context) {
-	c.warmerCount.Add(1)
-	defer c.warmerCount.Add(-1)
+	if c.warmerCount.Add(1) == 1 {
+		processWarmerCount.Add(1)
+	}
+	defer func() {
+		if c.warmerCount.Add(-1) == 0 {
+			processWarmerCount.Add(-1)
+		}
+	}()
 	if !network.IsMinimal(ctx) {
 		c.fullWarmerCount.Add(1)
 		defer c.fullWarmerCount.Add(-1)
@@ -165,16 +178,21 @@ func (c *Client) startMaintenance() {
 	go func() {
 		// The request that started this has opened a connection by the second pass.
 		c.maintain()
-		for isActive := true; isActive; isActive = c.maintain() {
-			time.Sleep(maintenanceInterval)
-		}
-		// A request or KeepWarm may have begun after the last pass.
-		c.isMaintaining.Store(false)
-		isActive := c.maintain()
-		if isActive {
-			c.startMaintenance()
-		}
+		time.AfterFunc(maintenanceInterval, c.repeatMaintenance)
 	}()
+}
+
+// repeatMaintenance runs on the timer, so that an idle client has no goroutine.
+func (c *Client) repeatMaintenance() {
+	if isActive := c.maintain(); isActive {
+		time.AfterFunc(maintenanceInterval, c.repeatMaintenance)
+		return
+	}
+	// A request or KeepWarm may have begun after the last pass.
+	c.isMaintaining.Store(false)
+	if isActive := c.maintain(); isActive {
+		c.startMaintenance()
+	}
 }
 
 // maintain reports whether it needs to be called again.
@@ -184,6 +202,8 @@ func (c *Client) maintain() bool {
 	warmCount := c.http1.options.WarmConnections
 	if c.fullWarmerCount.Load() == 0 {
 		warmCount = min(warmCount, minimalWarmCount)
+	} else if !c.http1.options.IsWarmCountFixed {
+		warmCount = min(warmCount, max(processWarmBudget/int(max(processWarmerCount.Load(), 1)), minimalWarmCount))
 	}
 	isHTTP1Active := c.http1.maintain(isWarm && !isHTTP2, warmCount)
 	isHTTP2Active := c.http2.maintain(isWarm && isHTTP2, warmCount)

@@ -63,14 +63,7 @@ var (
 // docs/performance.md explains the figures. Run it with -benchtime 1x.
 func BenchmarkPageCPU(b *testing.B) {
 	nodeBinary, floorBinary := buildProgram(b, "../../../cmd/fedsearch", "node"), buildProgram(b, "./floor", "floor")
-	spec, err := workload.ParseSpec([]byte(`{federation: {defaults: {field_pushdown: {text: none}}}, groups: [{walks: 1, queries: {x: 1}}]}`))
-	require.NoError(b, err)
-	sources, err := spec.Federation.Resolve()
-	require.NoError(b, err)
-	started, err := cluster.Start(b.Context(), cluster.Options{Federation: sources, Binary: nodeBinary, EngineCount: 1})
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, started.Close()) })
-	require.NoError(b, started.Engines[0].Kill()) // It was started for its configuration and its key.
+	started := startSources(b, nodeBinary, "")
 
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "page\tprogram\tpages/s\tbusy %\trefused\tCPU µs\tfloors\trequests\tallocations\tallocated KB\tin flight KB\t")
@@ -95,50 +88,64 @@ func BenchmarkPageCPU(b *testing.B) {
 	require.NoError(b, table.Flush())
 }
 
-func runEach(b *testing.B, programs []*program, run func(*program) error) {
+// startSources starts 60 equal sources, which push every field but text. settings is added to their entries in a node's configuration.
+func startSources(t testing.TB, binary, settings string) *cluster.Cluster {
+	spec, err := workload.ParseSpec([]byte(
+		"{federation: {defaults: {field_pushdown: {text: none}, engine: {" + settings + "}}}, groups: [{walks: 1, queries: {x: 1}}]}"))
+	require.NoError(t, err)
+	sources, err := spec.Federation.Resolve()
+	require.NoError(t, err)
+	started, err := cluster.Start(t.Context(), cluster.Options{Federation: sources, Binary: binary, EngineCount: 1})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, started.Close()) })
+	require.NoError(t, started.Engines[0].Kill()) // It was started for its configuration and its key.
+	return started
+}
+
+func runEach(t testing.TB, programs []*program, run func(*program) error) {
 	var tasks errgroup.Group
 	for _, each := range programs {
 		tasks.Go(func() error { return run(each) })
 	}
-	require.NoError(b, tasks.Wait())
+	require.NoError(t, tasks.Wait())
 }
 
-func buildProgram(b *testing.B, directory, name string) string {
-	path := filepath.Join(b.TempDir(), name)
-	output, err := exec.CommandContext(b.Context(), "go", "build", "-o", path, directory).CombinedOutput()
-	require.NoError(b, err, "%s", output)
+func buildProgram(t testing.TB, directory, name string) string {
+	path := filepath.Join(t.TempDir(), name)
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	return path
 }
 
-func startFloor(b *testing.B, started *cluster.Cluster, binary string, kind pageKind) *program {
+func startFloor(t testing.TB, started *cluster.Cluster, binary string, kind pageKind) *program {
 	var addresses []string
 	for _, source := range started.Sources {
 		addresses = append(addresses, source.Address)
 	}
 	kind.clientCount *= floorLoadFactor
-	return startProgram(b, started, kind, binary, "--kind", kind.name, "--sources", strings.Join(addresses, ","))
+	return startProgram(t, started, kind, binary, "--kind", kind.name, "--sources", strings.Join(addresses, ","))
 }
 
 var nullKeysLine = regexp.MustCompile(`(?m)^ +null_keys: .*\n`)
 
-func startNode(b *testing.B, started *cluster.Cluster, binary string, kind pageKind) *program {
+func startNode(t testing.TB, started *cluster.Cluster, binary string, kind pageKind) *program {
 	configPath := started.ConfigPath
-	if exec.CommandContext(b.Context(), binary, "catalog", "--help").Run() != nil { // The command came with the setting null_keys.
+	if exec.CommandContext(t.Context(), binary, "catalog", "--help").Run() != nil { // The command came with the setting null_keys.
 		config, err := os.ReadFile(configPath)
-		require.NoError(b, err)
+		require.NoError(t, err)
 		configPath = filepath.Join(started.Directory, "without-null-keys.yaml")
-		require.NoError(b, os.WriteFile(configPath, nullKeysLine.ReplaceAll(config, nil), 0o600))
+		require.NoError(t, os.WriteFile(configPath, nullKeysLine.ReplaceAll(config, nil), 0o600))
 	}
-	debugAddress, err := started.ReserveAddress(b.Context())
-	require.NoError(b, err)
-	node := startProgram(b, started, kind, binary, "serve", "--config", configPath, "--debug-listen", debugAddress)
+	debugAddress, err := started.ReserveAddress(t.Context())
+	require.NoError(t, err)
+	node := startProgram(t, started, kind, binary, "serve", "--config", configPath, "--debug-listen", debugAddress)
 	node.debugURL = "http://" + debugAddress + "/debug/pprof/"
 	return node
 }
 
-func startProgram(b *testing.B, started *cluster.Cluster, kind pageKind, commandLine ...string) *program {
-	process, err := started.StartProcess(b.Context(), filepath.Base(commandLine[0]), []string{"GOMAXPROCS=1"}, commandLine...)
-	require.NoError(b, err)
+func startProgram(t testing.TB, started *cluster.Cluster, kind pageKind, commandLine ...string) *program {
+	process, err := started.StartProcess(t.Context(), filepath.Base(commandLine[0]), []string{"GOMAXPROCS=1"}, commandLine...)
+	require.NoError(t, err)
 	kind.clientCount = max(int(float64(kind.clientCount)**loadFactor), 1)
 	return newProgram(process, kind)
 }

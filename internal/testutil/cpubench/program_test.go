@@ -26,7 +26,9 @@ import (
 
 const (
 	refusalDelay      = 100 * time.Millisecond
-	memorySampleCount = 3
+	memorySampleCount = 6
+	// Memory is measured with one client in memoryLoadDivisor, because a collection counts what is allocated while it runs.
+	memoryLoadDivisor = 4
 )
 
 var errRefused = errors.New("the response has status 503")
@@ -48,6 +50,13 @@ type program struct {
 
 type counters struct {
 	seconds, cpuSeconds, pageCount, refusalCount, sourceRequestCount, allocationCount, allocatedBytes float64
+}
+
+func (c counters) subtract(start counters) counters {
+	return counters{
+		c.seconds - start.seconds, c.cpuSeconds - start.cpuSeconds, c.pageCount - start.pageCount, c.refusalCount - start.refusalCount,
+		c.sourceRequestCount - start.sourceRequestCount, c.allocationCount - start.allocationCount, c.allocatedBytes - start.allocatedBytes,
+	}
 }
 
 func newProgram(process *cluster.Process, kind pageKind) *program {
@@ -82,6 +91,14 @@ func (p *program) fetchPage(request string, body *bytes.Buffer) error {
 	return nil
 }
 
+func (p *program) retryPage(request string, body *bytes.Buffer) error {
+	for {
+		if err := p.fetchPage(request, body); !errors.Is(err, errRefused) {
+			return err
+		}
+	}
+}
+
 func (p *program) collectRequests() error {
 	var body bytes.Buffer
 	for _, request := range p.kind.searches {
@@ -89,10 +106,7 @@ func (p *program) collectRequests() error {
 			if pageNumber >= p.kind.firstPage {
 				p.requests = append(p.requests, request)
 			}
-			err := errRefused
-			for errors.Is(err, errRefused) {
-				err = p.fetchPage(request, &body)
-			}
+			err := p.retryPage(request, &body)
 			var page struct {
 				NextPageToken string `json:"next_page_token"`
 			}
@@ -118,23 +132,31 @@ func (p *program) runClient(ctx context.Context) error {
 
 func (p *program) measure() error {
 	ctx, cancel := context.WithCancel(context.Background())
+	fullLoad, reduceLoad := context.WithCancel(ctx)
+	remainingCount := (p.kind.clientCount + memoryLoadDivisor - 1) / memoryLoadDivisor
 	var clients errgroup.Group
-	for range p.kind.clientCount {
-		clients.Go(func() error { return p.runClient(ctx) })
+	for index := range p.kind.clientCount {
+		clientContext := fullLoad
+		if index < remainingCount {
+			clientContext = ctx
+		}
+		clients.Go(func() error { return p.runClient(clientContext) })
 	}
 	time.Sleep(warmUpDuration)
-	err := p.measureUsage()
+	err := cmp.Or(p.measureUsage(), p.saveProfile("heap", "heap"))
+	reduceLoad()
+	time.Sleep(warmUpDuration / 8)
+	_, flushError := p.measureLiveBytes() // The pools of the full load last for one collection.
 	var loadedBytes float64
 	for range memorySampleCount {
+		time.Sleep(rand.N(warmUpDuration / 16))
 		liveBytes, sampleError := p.measureLiveBytes()
 		loadedBytes, err = loadedBytes+liveBytes/memorySampleCount, cmp.Or(err, sampleError)
-		time.Sleep(warmUpDuration / 8)
 	}
-	err = cmp.Or(err, p.saveProfile("heap", "heap"))
 	cancel()
-	err = cmp.Or(err, clients.Wait())
+	err = cmp.Or(err, flushError, clients.Wait())
 	idleBytes, idleError := p.measureLiveBytes()
-	p.inFlightBytes = (loadedBytes - idleBytes) / float64(p.kind.clientCount)
+	p.inFlightBytes = (loadedBytes - idleBytes) / float64(remainingCount)
 	return cmp.Or(err, idleError)
 }
 
@@ -146,10 +168,7 @@ func (p *program) measureUsage() error {
 	})
 	time.Sleep(*measuredDuration)
 	end, endError := p.readCounters()
-	p.usage = counters{
-		end.seconds - start.seconds, end.cpuSeconds - start.cpuSeconds, end.pageCount - start.pageCount, end.refusalCount - start.refusalCount,
-		end.sourceRequestCount - start.sourceRequestCount, end.allocationCount - start.allocationCount, end.allocatedBytes - start.allocatedBytes,
-	}
+	p.usage = end.subtract(start)
 	return cmp.Or(startError, endError, profiler.Wait())
 }
 

@@ -83,7 +83,10 @@ func (p *Policy) Start(ctx context.Context, call Call, task Task) {
 func Execute[T any](ctx context.Context, p *Policy, call Call, attempt func(context.Context) (T, error)) (T, error) {
 	task := &blockingTask[T]{attempt: attempt, done: make(chan struct{}, 1)}
 	if x := (&read{policy: p, call: call, task: task, callerContext: ctx}).begin(); x != nil {
-		go x.runRequest(&x.original)
+		go func() {
+			growStack(false)
+			x.runRequest(&x.original)
+		}()
 	}
 	<-task.done
 	return task.value, task.err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
@@ -60,8 +61,20 @@ func (r result) release() {
 
 // run sends the first request of the read on the calling goroutine.
 func (r *read) run() {
+	growStack(false)
 	if x := r.begin(); x != nil {
 		x.runRequest(&x.original)
+	}
+}
+
+// growStack gives a new goroutine the stack of 8 KiB that an attempt needs, while it has one frame to move instead of twenty.
+// The caller passes false, so that the frame is reserved and not cleared.
+//
+//go:noinline
+func growStack(usesFrame bool) {
+	if usesFrame {
+		var frame [5 << 10]byte
+		runtime.KeepAlive(&frame)
 	}
 }
 

@@ -50,8 +50,13 @@ func IsHedge(ctx context.Context) bool {
 
 // run sends the request, learns from its outcome and releases its grant.
 func (r *request) run(ctx context.Context) result {
-	p := r.read.policy
 	value, err := r.callAttempt(source.WithMonitor(ctx, r))
+	return r.finish(ctx, value, err)
+}
+
+// finish is apart from run so that its frame is not on the stack of a request in flight.
+func (r *request) finish(ctx context.Context, value any, err error) result {
+	p := r.read.policy
 	now := time.Now()
 
 	r.mutex.Lock()
@@ -100,10 +105,7 @@ func (r *request) callAttempt(ctx context.Context) (value any, err error) {
 	}()
 	p := r.read.policy
 	if p.AcquirePermit != nil {
-		r.updateQueuedCount(1)
-		r.releasePermit, err = p.AcquirePermit(ctx, r.read.call)
-		r.updateQueuedCount(-1)
-		if err != nil {
+		if err := r.acquirePermit(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -113,6 +115,13 @@ func (r *request) callAttempt(ctx context.Context) (value any, err error) {
 	ctx, stop := r.delayCancellation(ctx)
 	defer stop()
 	return r.read.task.Attempt(ctx)
+}
+
+func (r *request) acquirePermit(ctx context.Context) (err error) {
+	r.updateQueuedCount(1)
+	defer r.updateQueuedCount(-1)
+	r.releasePermit, err = r.read.policy.AcquirePermit(ctx, r.read.call)
+	return err
 }
 
 // updateQueuedCount begins or ends a wait for the request rate.

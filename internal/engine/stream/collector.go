@@ -93,16 +93,26 @@ func (d *Definition) collectReply(ctx context.Context, account Account, read *it
 	return &c.reply, nil
 }
 
-func (c *collector) fetchRows(ctx context.Context) (err error) {
-	request, pin := c.definition.BuildRequest(c.read), c.definition.FormatPin
-	request.Memory, request.IsUnverified = c, &c.reply.isUnverified
-	if c.read.IsReversed { // The opposite order may have another format.
-		pin = nil
+// getFormatPin returns nil for a read in the opposite order, which may have another format.
+func (c *collector) getFormatPin() *FormatPin {
+	if c.read.IsReversed {
+		return nil
 	}
-	if pin != nil {
+	return c.definition.FormatPin
+}
+
+func (c *collector) buildRequest() source.PageRequest {
+	request := c.definition.BuildRequest(c.read)
+	request.Memory, request.IsUnverified = c, &c.reply.isUnverified
+	if pin := c.getFormatPin(); pin != nil {
 		request.StreamFormat, request.ReplyStreamFormat = pin.Load(), &c.format
 	}
-	c.reply.NextCursor, err = c.definition.Connector.FetchPage(ctx, request, c.addRow)
+	return request
+}
+
+func (c *collector) fetchRows(ctx context.Context) (err error) {
+	c.reply.NextCursor, err = c.definition.Connector.FetchPage(ctx, c.buildRequest(), c.addRow)
+	pin := c.getFormatPin()
 	if bufferedBytes := c.bufferedBytes.Load(); bufferedBytes > 0 {
 		c.reply.account.Release(int(bufferedBytes))
 	}
@@ -180,9 +190,22 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	if c.matcher != nil {
 		c.matcher.MarkUnreadable(&row.Record)
 	}
-	added.ID, added.Fields, added.Locator = string(row.ID), c.copyFields(row), string(row.Locator)
+	added.Fields, added.Locator = c.copyFields(row), string(row.Locator)
+	if !c.sharesIDs() {
+		added.ID = string(row.ID)
+	}
 	reply.Matches = append(reply.Matches, added)
 	return nil
+}
+
+// sharesIDs reports whether the matches take their ids from the scanned rows. A rare match must not keep the ids of all rows alive.
+func (c *collector) sharesIDs() bool {
+	return c.matcher == nil && !c.definition.OmitsContent && !c.prefixesIDs()
+}
+
+// prefixesIDs reports whether a keyword precedes each iterator.ScannedRow.ID.
+func (c *collector) prefixesIDs() bool {
+	return c.definition.KeyType == query.Keyword && c.definition.Class != iterator.ClassKeyset
 }
 
 // copyFields returns the fields of row in memory that it shares with the rows after it, if those are likely to match.
@@ -216,7 +239,7 @@ func (c *collector) addScannedRow(row *source.Row, isMatch bool) {
 		c.allocate(row)
 	}
 	start := len(c.text)
-	if definition.KeyType == query.Keyword && definition.Class != iterator.ClassKeyset {
+	if c.prefixesIDs() {
 		c.text = append(append(c.text, record.FormatValue(row.GetValue(definition.Ordering.Field))...), 0)
 	}
 	c.text = append(c.text, row.ID...)
@@ -248,6 +271,12 @@ func (c *collector) splitText() error {
 		}
 		if err := c.definition.checkCursorSize(row.Cursor); err != nil {
 			return err
+		}
+	}
+	if c.sharesIDs() {
+		for index := range c.reply.Matches {
+			match := &c.reply.Matches[index]
+			match.ID = c.reply.Rows[match.Index].ID
 		}
 	}
 	c.text, c.textEnds = nil, nil

@@ -1,13 +1,11 @@
 package httppool
 
 import (
-	"context"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/outlier"
-	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 const (
@@ -30,9 +28,9 @@ type ejector struct {
 }
 
 // recordOutcome reports whether the connection with score is to be closed. response is nil if the request has failed.
-func (e *ejector) recordOutcome(ctx context.Context, score *outlier.Score, sendTime time.Time, response *http.Response) (shouldEject bool) {
+func (e *ejector) recordOutcome(isBulk bool, score *outlier.Score, sendTime time.Time, response *http.Response) (shouldEject bool) {
 	detector := &e.small
-	if network.IsBulk(ctx) {
+	if isBulk {
 		detector = &e.bulk
 	}
 	switch {

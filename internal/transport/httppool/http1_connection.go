@@ -54,6 +54,7 @@ type connection struct {
 	// exchanger writes request, and waits for its response without a buffer.
 	exchanger *rawconn.Exchanger
 	request   *Request
+	isBulk    bool
 	// recorder receives span, which covers the request from its write.
 	recorder *profile.Source
 	span     profile.Span
@@ -105,11 +106,13 @@ func (c *connection) close() {
 }
 
 func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response, error) {
+	isBulk := network.IsBulk(ctx)
 	for retryCount := 0; ctx.Err() == nil; {
-		c, err := p.acquire(ctx, network.IsBulk(ctx))
+		c, err := p.acquire(ctx, isBulk)
 		if err != nil {
 			return nil, err
 		}
+		c.isBulk = isBulk
 		mayRetry, sendTime := c.mayBeStale && retryCount < maxStaleRetryCount, time.Now()
 		err = c.send(ctx, request, sendTime)
 		if errors.Is(err, errNotQuiet) {
@@ -136,7 +139,7 @@ func (c *connection) receive(ctx context.Context, sendTime time.Time) (*http.Res
 	span := c.takeSpan()
 	response, err := c.readResponse()
 	if err == nil {
-		c.isEjected = c.pool.ejector.recordOutcome(ctx, &c.score, sendTime, response)
+		c.isEjected = c.pool.ejector.recordOutcome(c.isBulk, &c.score, sendTime, response)
 	}
 	return meterResponse(ctx, span, response, err)
 }
@@ -209,9 +212,15 @@ func (c *connection) send(ctx context.Context, request *Request, sendTime time.T
 		}
 		isIntact = err == nil || errors.Is(err, os.ErrDeadlineExceeded)
 	}
+	c.abortRequest(ctx, sendTime, isIntact)
+	return cmp.Or(err, ctx.Err())
+}
+
+// abortRequest disposes of a connection whose request has failed, or was cancelled and isIntact.
+func (c *connection) abortRequest(ctx context.Context, sendTime time.Time, isIntact bool) {
 	c.detachContext()
 	defer c.takeSpan().End()
-	c.isEjected = isIntact && c.pool.ejector.recordOutcome(ctx, &c.score, sendTime, nil)
+	c.isEjected = isIntact && c.pool.ejector.recordOutcome(c.isBulk, &c.score, sendTime, nil)
 	switch {
 	case !isIntact || !errors.Is(ctx.Err(), context.Canceled) || c.pool.drainCount.Load() >= maxDrainCount:
 		c.pool.discard(c)
@@ -222,7 +231,6 @@ func (c *connection) send(ctx context.Context, request *Request, sendTime time.T
 		c.pool.drainCount.Add(1)
 		go c.drainResponse()
 	}
-	return cmp.Or(err, ctx.Err())
 }
 
 // writeAndWait sends the request unless a connection that may be stale is not quiet.

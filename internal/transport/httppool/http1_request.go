@@ -13,12 +13,16 @@ func (c *connection) writeRequest() error {
 	if c.pool.awaitTime.Load() == 0 {
 		c.pool.awaitTime.CompareAndSwap(0, time.Now().UnixNano())
 	}
-	request := c.request
 	c.span = c.recorder.StartRequest()
 	pooled := writeBufferPool.Get().(*[]byte)
 	defer writeBufferPool.Put(pooled)
-	options := &c.pool.options
-	buffer := append(append((*pooled)[:0], request.Method...), ' ')
+	*pooled = appendRequest((*pooled)[:0], c.request, &c.pool.options)
+	_, err := c.socket.Write(*pooled)
+	return err
+}
+
+func appendRequest(buffer []byte, request *Request, options *Options) []byte {
+	buffer = append(append(buffer, request.Method...), ' ')
 	if options.isForwarded(protocolHTTP1) {
 		buffer = append(append(buffer, "http://"...), request.URL.Host...)
 	}
@@ -35,7 +39,5 @@ func (c *connection) writeRequest() error {
 		buffer = strconv.AppendInt(append(buffer, "\r\nContent-Length: "...), int64(len(request.Body)), 10)
 	}
 	buffer = append(append(buffer, "\r\n\r\n"...), request.Body...)
-	*pooled = buffer
-	_, err := c.socket.Write(buffer)
-	return err
+	return buffer
 }

@@ -74,7 +74,7 @@ func (p *http2Pool) send(ctx context.Context, request *Request) (*http.Response,
 		span := profile.FromContext(ctx).StartRequest()
 		response, err := s.send(request)
 		response, err = meterResponse(ctx, span, response, err)
-		if s.id != 0 && p.ejector.recordOutcome(ctx, &c.score, s.sendTime, response) {
+		if s.id != 0 && p.ejector.recordOutcome(isBulk, &c.score, s.sendTime, response) {
 			c.close()
 		}
 		if err == nil || ctx.Err() != nil || !s.isStale(err) || retryCount == maxStaleRetryCount {

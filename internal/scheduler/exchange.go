@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -56,7 +57,7 @@ type exchange struct {
 	plan    hedgePlan
 
 	// timer calls check at dueTime, which ends the current interval.
-	timer              *time.Timer
+	timer              *checkTimer
 	interval           time.Duration
 	dueTime            time.Time
 	stopWatchingCaller func() bool
@@ -73,6 +74,29 @@ type exchange struct {
 	isCounted, hasEnded bool
 }
 
+// checkTimer calls exchange.check. The runtime may keep a stopped timer until it is due, so it must then no longer refer to the
+// exchange, through which all rows of the page are reachable.
+type checkTimer struct {
+	*time.Timer
+	target atomic.Pointer[exchange]
+}
+
+func startCheckTimer(x *exchange) *checkTimer {
+	t := new(checkTimer)
+	t.target.Store(x)
+	t.Timer = time.AfterFunc(x.interval, func() {
+		if target := t.target.Load(); target != nil {
+			target.check()
+		}
+	})
+	return t
+}
+
+func (t *checkTimer) release() {
+	t.Stop()
+	t.target.Store(nil)
+}
+
 // startExchange returns the exchange of a request that the queue has admitted. The caller runs its original.
 func (r *read) startExchange(admitted grant) *exchange {
 	p := r.policy
@@ -86,7 +110,7 @@ func (r *read) startExchange(admitted grant) *exchange {
 	}
 	x.interval = x.getInterval()
 	x.dueTime = time.Now().Add(x.interval)
-	x.timer = time.AfterFunc(x.interval, x.check)
+	x.timer = startCheckTimer(x)
 	x.stopWatchingCaller = context.AfterFunc(r.callerContext, x.abandon)
 	return x
 }
@@ -186,7 +210,7 @@ func (x *exchange) expireAndUnlock() {
 // endAndUnlock cancels the requests that are still running, and continues the read with outcome.
 func (x *exchange) endAndUnlock(outcome result) {
 	x.hasEnded = true
-	x.timer.Stop()
+	x.timer.release()
 	x.stopWatchingCaller()
 	x.mutex.Unlock()
 	switch {

@@ -150,7 +150,6 @@ linters:
             - github.com/fedsearch/fedsearch/internal/source$
             - github.com/fedsearch/fedsearch/internal/scheduler$
             - github.com/fedsearch/fedsearch/internal/scheduler/profile$
-            - github.com/fedsearch/fedsearch/internal/connector/common/runahead$
             - github.com/fedsearch/fedsearch/internal/connector/common/store$
           deny:
             - pkg: github.com/fedsearch/fedsearch/internal

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -322,11 +321,19 @@ func TestSourceThatRestartsOnAnOldCursorIsReplayed(t *testing.T) {
 	}
 }
 
+// runAheadSource is a source with loop_guard: run_ahead.
+type runAheadSource struct{ *testSource }
+
+func (s runAheadSource) Capabilities() source.Capabilities {
+	capabilities := s.testSource.Capabilities()
+	capabilities.RequestsRunAhead = true
+	return capabilities
+}
+
 func TestWalkContinuesWhenTheRunAheadGuardChanges(t *testing.T) {
 	sources := newTestSources(1, 4000, setPageSize(10, source.CursorOpaque))
 	plain, guarded := newTestEngine(t, sources), newTestEngine(t, sources)
-	wrapped, err := runahead.Wrap(sources[0])
-	require.NoError(t, err)
+	wrapped := runAheadSource{sources[0]}
 	guarded.sources[0].Connector, guarded.sources[0].capabilities = wrapped, wrapped.Capabilities()
 	expected := requireWalk(t, plain, api.SearchRequest{Query: "*"})
 	require.Equal(t, expected[100:], requireWalk(t, guarded, bookmarkAfter(t, plain, 100)))
@@ -407,9 +414,7 @@ func TestCursorToTheFirstRowOfAnOrderlessSourceRepeatsNoRow(t *testing.T) {
 func TestDeepWalkWithTheRunAheadGuardContinuesAfterARepair(t *testing.T) {
 	knownbug.Run(t, "the run-ahead cursor found a cycle", func(t *testing.T) {
 		faulty := newTestSources(1, 4000, setPageSize(10, source.CursorOpaque))[0]
-		wrapped, err := runahead.Wrap(faulty)
-		require.NoError(t, err)
-		node := newEngineOf(t, []*Source{newEngineSource(faulty.name, wrapped, false)}, 512<<20)
+		node := newEngineOf(t, []*Source{newEngineSource(faulty.name, runAheadSource{faulty}, false)}, 512<<20)
 		faulty.intercept = goBackAt(100, 3500)
 		names, request, err := walkUntilError(t, node, api.SearchRequest{Query: "*"})
 		requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)

@@ -110,7 +110,7 @@ func (w *openedWalk) checkSource(index int) *source.Error {
 		w.token.Plan.Sources[index].Method.Class == iterator.ClassSeekable:
 		return source.Errorf(api.SourceReconfigured, "its entry no longer has null_keys, which its position depends on")
 	}
-	return w.token.Plan.CheckSource(index, w.sources[index].Connector, &w.sources[index].capabilities)
+	return w.token.Plan.CheckSource(index, &w.sources[index].capabilities)
 }
 
 // openSource describes the stream of the source at index from the token's position.

@@ -104,9 +104,8 @@ type Capabilities struct {
 	PushesByField bool
 	// PrefersRanges is true if a walk should seek by ranges where it can, although the cursors are keysets.
 	PrefersRanges bool
-	// RequestsRunAhead is true if the configuration asks for the guard of package runahead, and HasGuardedCursors if the
-	// cursors hold the state of that guard.
-	RequestsRunAhead, HasGuardedCursors bool
+	// RequestsRunAhead is true if the source has loop_guard: run_ahead.
+	RequestsRunAhead bool
 }
 
 // Notice is a limit of a source that is stated beside the results of each search that it affects.

@@ -23,7 +23,7 @@ main reply, the page is empty and only the ahead cursor moves.
   until a row is yielded, and the main reply may not grow meanwhile.
 
 ## Cost
-A walk of 10,000 rows with `max_page_size` 100, counted by `TestCost` on a fake clock:
+A walk of 10,000 rows with `max_page_size` 100, counted by `TestRunAheadCost`:
 
 | limit | guard | requests | rows read | round trips |
 | --- | --- | --- | --- | --- |
@@ -36,6 +36,12 @@ The whole cost falls in the first half of the stream, at three rows read for eac
 half. A page takes one round trip while twice its limit fits in one reply, and two otherwise. A 24-byte cursor becomes 57
 bytes, so 60 such sources no longer fit in one token. Hence it is off by default.
 
+## Where the guard runs
+It was a wrapper of the connector, which copied and parsed every row of the main reply again, ran the ahead cursor on a goroutine, and hid its requests from `limits`.
+It now serves the reads of an iterator (`iterator/run_ahead.go`), so the driver sends each request. The pair is still one cursor, with the same bytes. Moving the ahead
+cursor into the hint would spare the second cursors their own ahead reads, but a token does not say which of its cursors are pairs: only a hash of the source's settings does.
+The reads of one source are accepted in order, so a second cursor whose ahead read takes two replies costs one more round trip than before.
+
 ## Limits
 - The walk stops when the cycle is found, which can be before rows that precede the first repeat.
 - After a refusal the ahead cursor has passed the bad link, and a repaired source looks the same from there. An error carries no new
@@ -43,4 +49,3 @@ bytes, so 60 such sources no longer fit in one token. Hence it is off by default
   never report the loop or end in the same state. Deeper walks continue when the guard is turned off.
 - The two cursors use different limits. A source that loops only at one exact cursor can let the ahead cursor through; the
   default guards still apply.
-- A source's `limits` count one call of the wrapper as one request.

@@ -46,4 +46,3 @@ The workloads `purged-logs`, `batch-imports` and `metered-apis` have these cases
 | --- | --- |
 | A row without a time is merged where it stands | In `newest`, such a row came directly after its source's oldest row, and before newer rows of other sources. The check of the promises refused that order. |
 | A recovering page drops the cursors of the other sources to store its search | Each of them then needed a replay of its own. |
-| The guard `run_ahead` inside the reader | Not tried. Stored tokens hold its pair of cursors as one cursor, so it remains a wrapper of the connector. |

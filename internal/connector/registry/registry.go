@@ -10,7 +10,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/overlay"
 	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
-	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/connector/directory"
 	"github.com/fedsearch/fedsearch/internal/connector/imap"
 	"github.com/fedsearch/fedsearch/internal/connector/mysql"
@@ -63,15 +62,15 @@ func wrapConnector(settings *config.Source, opened source.Connector) (source.Con
 		return nil, err
 	}
 	connector = pinning.Wrap(settings, connector)
-	if settings.ReadMode == config.ReadModeSequential {
-		connector = sequentialConnector{connector}
-	}
-	if settings.LoopGuard != config.LoopGuardRunAhead {
+	switch capabilities := connector.Capabilities(); {
+	case settings.LoopGuard != config.LoopGuardRunAhead && settings.ReadMode != config.ReadModeSequential:
 		return connector, nil
+	case settings.LoopGuard != config.LoopGuardRunAhead:
+	case capabilities.AppliesWholeFilter:
+		return nil, settings.Errorf("loop_guard", "run_ahead requires every row; behind a gateway, set it in the gateway's configuration")
+	case capabilities.CursorType != source.CursorOpaque:
+		return nil, settings.Errorf("loop_guard",
+			"run_ahead requires opaque cursors; with offsets, page numbers and keysets every loop is already caught")
 	}
-	guarded, err := runahead.Wrap(connector)
-	if err != nil {
-		return nil, settings.Errorf("loop_guard", "%v", err)
-	}
-	return guarded, nil
+	return declaredConnector{connector, settings}, nil
 }

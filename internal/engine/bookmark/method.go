@@ -64,7 +64,7 @@ func planSelections(definition *stream.Definition, batches []*iterator.Batch, ma
 	// The stream takes no space and follows rows that have shifted, but it may read a fixed page twice.
 	isStreamAsGood := len(batches) == 1 && len(selections) == 1 && !definition.Capabilities.FixedPageSize
 	hasCursors := slices.ContainsFunc(selections, func(selected selection) bool { return selected.request != nil })
-	if hasCursors && (isStreamAsGood || scope != ScopeAll) {
+	if hasCursors && (isStreamAsGood || scope != ScopeAll || definition.IsGuarded()) {
 		return nil
 	}
 	return selections

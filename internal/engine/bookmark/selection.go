@@ -180,6 +180,9 @@ func (r *selection) buildRequest(definition *stream.Definition, keyType query.Fi
 // fetchSelection returns the matches of read. It follows the cursor after a short reply.
 func (s *sourceFetcher) fetchSelection(ctx context.Context, read *selection) ([]*iterator.Match, error) {
 	definition := s.Definition
+	if read.request != nil && read.request.Cursor.Valid && definition.IsGuarded() { // An earlier release has stored a pair of cursors.
+		return nil, ErrMismatch
+	}
 	keyField, _ := definition.Capabilities.Schema.Find(definition.Ordering.Field)
 	request, startIndex, rowCount := read.buildRequest(definition, keyField.Type)
 	selector := rowSelector{skipCount: read.skipCount - startIndex, matchCount: read.matchCount}

@@ -64,6 +64,8 @@ type Contract struct {
 	// replies, one after another. MaxConcurrency is zero if there is none.
 	HasTightQuota  bool
 	MaxConcurrency int
+	// GuardedCursorBytes is zero, or the size of each of the two cursors of the guard run_ahead.
+	GuardedCursorBytes int
 	// FallbackPolicy may be nil. It affects only the time at which a read is sent.
 	FallbackPolicy FallbackPolicy
 }
@@ -114,6 +116,15 @@ func (c *Contract) isTimeOrder() bool { return c.Order != source.OrderSource }
 // New returns the iterator that continues the stream of contract from start. Its error is a *source.Error.
 // The iterator keeps contract, and does not change it.
 func New(contract *Contract, start Start) (Iterator, error) {
+	created, err := newUnguardedIterator(contract, start)
+	if err != nil || !contract.IsGuarded() {
+		return created, err
+	}
+	return &runAheadIterator{contract: contract, inner: created}, nil
+}
+
+// newUnguardedIterator is New for a caller that serves the reads of the guard.
+func newUnguardedIterator(contract *Contract, start Start) (Iterator, error) {
 	created, err := newIteratorOfKind(contract, start)
 	if err != nil {
 		return nil, err

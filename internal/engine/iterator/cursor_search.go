@@ -203,7 +203,7 @@ func (r *cursorReader) recoverFrom(failure *source.Error) (*Batch, error) {
 		return r.replaceExpiredCursor(failure)
 	// The remaining cases replace a cursor that the source gave while it looped, since it may have been repaired.
 	case failure.Code != api.SourceCursorLoop:
-	case r.contract.Capabilities.HasGuardedCursors && !r.hasRebuiltGuard &&
+	case r.contract.IsGuarded() && !r.hasRebuiltGuard &&
 		r.rowCount <= maxHeldBatches*r.getMaxLimit()/4:
 		// A token from the middle of this search could hold the state of the guard again.
 		attempts.heldBatchCount, r.hasRebuiltGuard = maxHeldBatches, true

@@ -158,7 +158,7 @@ func (r *RangeIterator) replaceEndCheckpoint(batch *Batch) {
 func (r *RangeIterator) leaveFormerLead(batch *Batch) (err error) {
 	if r.rules.segment == segmentFormerLead && r.position.key != FirstKey && !batch.IsLast {
 		end, _ := batch.Resumer.GetContinuation(batch.RowCount)
-		r.successor, err = New(r.rules.Contract, Start{Continuation: end.Continuation, RowCount: r.countRows()})
+		r.successor, err = newUnguardedIterator(r.rules.Contract, Start{Continuation: end.Continuation, RowCount: r.countRows()})
 	}
 	return err
 }

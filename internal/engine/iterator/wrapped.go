@@ -20,7 +20,7 @@ const (
 // Wrapping says how a gateway reads a stream.
 type Wrapping struct {
 	Class Class
-	// IsGuarded is true if the cursors are those of package runahead.
+	// IsGuarded is true if the cursors are those of the guard run_ahead.
 	IsGuarded bool
 	// HasEarlierKeys is true if the stream began with a gateway that ignored source.KeyRules.
 	HasEarlierKeys bool

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -139,12 +138,12 @@ func NeedsGuard(connector source.Connector, method iterator.Method) bool {
 	return method.Class != iterator.ClassSeekable && connector.Capabilities().RequestsRunAhead
 }
 
-// selectGuard returns connector with the run-ahead guard, if it needs that.
-func selectGuard(connector source.Connector, method iterator.Method) source.Connector {
+// getWalkCapabilities returns those of connector, with the cursors of the run-ahead guard if method needs that.
+func getWalkCapabilities(connector source.Connector, method iterator.Method) source.Capabilities {
 	if NeedsGuard(connector, method) {
-		return runahead.Guard(connector)
+		return iterator.GuardCapabilities(connector.Capabilities())
 	}
-	return connector
+	return connector.Capabilities()
 }
 
 // selectWindow returns the most new rows that one reply holds.
@@ -192,10 +191,10 @@ func DefineStream(connector source.Connector, filter query.Filter, method iterat
 
 // DefineUnfilteredStream is DefineStream for a caller that sets the filters, and that knows whether the cursors are guarded.
 func DefineUnfilteredStream(connector source.Connector, method iterator.Method, isGuarded bool) *stream.Definition {
-	if isGuarded {
-		connector = runahead.Guard(connector)
-	}
 	definition := define(connector, method)
+	if isGuarded {
+		definition.AddGuard()
+	}
 	definition.Window = selectWindow(&definition.Capabilities, method)
 	return definition
 }

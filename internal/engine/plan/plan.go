@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
@@ -145,7 +144,7 @@ func (p *Plan) buildSource(input Input) Source {
 
 	var candidates []Source
 	for _, method := range ListWalkMethods(input.Connector, p.GetSourceOrder(), p.ReadsSequentially) {
-		candidate, used := common, selectGuard(input.Connector, method).Capabilities()
+		candidate, used := common, getWalkCapabilities(input.Connector, method)
 		candidate.setMethod(method, &used)
 		candidate.FormatHash = p.hashFormat(&candidate, &used)
 		candidates = append(candidates, candidate)
@@ -238,7 +237,10 @@ func (p *Plan) GetMergePlan() *merge.Plan {
 // pushed filter, and with it the meaning of each cursor, stays the same when the source gains others.
 func (p *Plan) Define(index int, connector source.Connector) *stream.Definition {
 	planned := &p.Sources[index]
-	definition := define(p.selectConnector(index, connector), p.GetMethod(index, new(connector.Capabilities())))
+	definition := define(connector, p.GetMethod(index, new(connector.Capabilities())))
+	if p.isGuarded(index, &definition.Capabilities) {
+		definition.AddGuard()
+	}
 	filters := p.splitQuery(planned, connector, definition.Capabilities.ConjunctionsOnly)
 	definition.SetFilters(filters.pushed, filters.residual, filters.getMatcher)
 	definition.Capabilities.ReadsSequentially = definition.Capabilities.ReadsSequentially || p.ReadsSequentially
@@ -299,21 +301,16 @@ func (p *Plan) GetMethod(index int, capabilities *source.Capabilities) iterator.
 	return method
 }
 
-// selectConnector returns connector with the cursors of the walk, which may have begun with another loop_guard.
-func (p *Plan) selectConnector(index int, connector source.Connector) source.Connector {
+// isGuarded reports whether the walk began with the cursors of the run-ahead guard, whatever the loop_guard is now.
+func (p *Plan) isGuarded(index int, capabilities *source.Capabilities) bool {
 	planned := &p.Sources[index]
-	if planned.Method.CursorType != source.CursorOpaque || p.hashFormat(planned, new(connector.Capabilities())) == planned.FormatHash {
-		return connector
-	}
-	if guarded := runahead.Guard(connector); p.hashFormat(planned, new(guarded.Capabilities())) == planned.FormatHash {
-		return guarded
-	}
-	return connector
+	return planned.Method.CursorType == source.CursorOpaque && p.hashFormat(planned, capabilities) != planned.FormatHash &&
+		p.hashFormat(planned, new(iterator.GuardCapabilities(*capabilities))) == planned.FormatHash
 }
 
-// CheckSource returns a source_reconfigured error if connector, which has capabilities, can no longer serve the walk as the
+// CheckSource returns a source_reconfigured error if a source with capabilities can no longer serve the walk as the
 // source at index.
-func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *source.Capabilities) *source.Error {
+func (p *Plan) CheckSource(index int, capabilities *source.Capabilities) *source.Error {
 	planned := &p.Sources[index]
 	if planned.IsCurrent {
 		return nil
@@ -326,8 +323,7 @@ func (p *Plan) CheckSource(index int, connector source.Connector, capabilities *
 		return source.Errorf(api.SourceReconfigured, "it no longer reads the field %q by the rules with which the search began", source.TimeField)
 	}
 	switch {
-	case p.hashFormat(planned, capabilities) != planned.FormatHash &&
-		p.hashFormat(planned, new(p.selectConnector(index, connector).Capabilities())) != planned.FormatHash:
+	case p.hashFormat(planned, capabilities) != planned.FormatHash && !p.isGuarded(index, capabilities):
 		return source.Errorf(api.SourceReconfigured, "its type, the settings that define its cursors, or those of a field that the search reads changed")
 	case planned.checkScope(capabilities) != nil:
 		return planned.checkScope(capabilities)

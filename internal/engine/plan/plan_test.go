@@ -184,7 +184,7 @@ func TestBuildSplitsTheFilterForEachSource(t *testing.T) {
 func TestDefineIgnoresGainedCapabilities(t *testing.T) {
 	built := buildPlan(t, "tag:legal", api.OrderInterleave, newTestConnector())
 	gained := newTestConnector(withPushdown("tag", query.PushdownExact), withSorting, withTimeRange, withPageSize(500))
-	require.Nil(t, built.CheckSource(0, gained, &gained.capabilities))
+	require.Nil(t, built.CheckSource(0, &gained.capabilities))
 	definition := built.Define(0, gained)
 	assert.Equal(t, query.KindTrue, definition.Pushed.Kind)
 	assert.NotNil(t, definition.GetMatcher())
@@ -203,8 +203,8 @@ func TestCheckSourceRefusesALostCapability(t *testing.T) {
 		`field "tag"`:                      {newTestConnector(withTagFilter), newTestConnector(withPushdown("tag", query.PushdownInexact))},
 	} {
 		built := buildPlan(t, "tag:legal", api.OrderInterleave, test.before)
-		require.Nil(t, built.CheckSource(0, test.before, &test.before.capabilities), expectedMessage)
-		failure := built.CheckSource(0, test.after, &test.after.capabilities)
+		require.Nil(t, built.CheckSource(0, &test.before.capabilities), expectedMessage)
+		failure := built.CheckSource(0, &test.after.capabilities)
 		require.NotNil(t, failure, expectedMessage)
 		assert.Equal(t, api.SourceReconfigured, failure.Code)
 		assert.ErrorContains(t, failure, expectedMessage)

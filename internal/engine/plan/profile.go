@@ -134,7 +134,7 @@ func (p *Profile) addMethods(connector source.Connector, order source.Order) {
 		selected = append(selected, sequential[0])
 	}
 	for _, method := range selected {
-		used, planned := selectGuard(connector, method).Capabilities(), Source{}
+		used, planned := getWalkCapabilities(connector, method), Source{}
 		planned.setMethod(method, &used)
 		p.Methods = append(p.Methods, profileMethod{
 			WalkOrder: order, Order: method.Order, Class: uint8(method.Class), CursorType: uint8(method.CursorType),

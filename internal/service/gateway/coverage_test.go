@@ -32,7 +32,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
 				"NullKeys ReadsSequentially IsUnverified MaxFileMemoryBytes FileLimit ClosedFields MaxPageSize FixedPageSize RowCost CursorType " +
 				"MaxCursorBytes MaxTimeCursorBytes MaxHintBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges PushesByField HasTimeInEveryRow",
-			local: "CursorFormat AppliesWholeFilter RequestsRunAhead HasGuardedCursors SettingHashes ReportsStreamFormat MayOmitStreamFormat GatewaySettings",
+			local: "CursorFormat AppliesWholeFilter RequestsRunAhead SettingHashes ReportsStreamFormat MayOmitStreamFormat GatewaySettings",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules IsUnverified " +

@@ -11,8 +11,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/internal/config"
-	"github.com/fedsearch/fedsearch/internal/connector/common/runahead"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -119,7 +119,7 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		description.Paging.PushesByField = true
 	}
 	if capabilities.RequestsRunAhead {
-		guarded := runahead.Guard(u.connector).Capabilities()
+		guarded := iterator.GuardCapabilities(*capabilities)
 		description.Paging.MaxCursorBytes, description.Paging.MaxTimeCursorBytes = guarded.MaxCursorBytes, guarded.MaxTimeCursorBytes
 	}
 	return native.NewGatewayDescribeReply(description, capabilities.Schema)

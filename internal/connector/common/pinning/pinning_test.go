@@ -146,7 +146,7 @@ func checkChange(t *testing.T, sourceType, changedEntry, queryText string, order
 	built, err := plan.Build(queryText, order, []plan.Input{{Name: "a", Connector: openEntry(t, sourceType, entryByType[sourceType])}})
 	require.NoError(t, err)
 	changed := openEntry(t, sourceType, changedEntry)
-	return built.CheckSource(0, changed, new(changed.Capabilities()))
+	return built.CheckSource(0, new(changed.Capabilities()))
 }
 
 func TestParameterOfADeclaredScopeIsPinnedUnlessItIsACredentialOrALimit(t *testing.T) {
@@ -157,7 +157,7 @@ func TestParameterOfADeclaredScopeIsPinnedUnlessItIsACredentialOrALimit(t *testi
 		built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: earlier}})
 		require.NoError(t, err)
 		changed := openEntry(t, sourceType, strings.Replace(entry, original, after, 1))
-		return built.CheckSource(0, changed, new(changed.Capabilities())) != nil
+		return built.CheckSource(0, new(changed.Capabilities())) != nil
 	}
 	for expected, names := range map[bool]string{
 		true:  "status spaceKey project_key filter[key] search_fields searchFields sort_fields user ticket bypass",
@@ -204,7 +204,7 @@ func isURLChangeRefused(t *testing.T, entry, before, after string) bool {
 	built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: openEntry(t, "rest", strings.Replace(entry, ":1", ":1"+before, 1))}})
 	require.NoError(t, err)
 	changed := openEntry(t, "rest", strings.Replace(entry, ":1", ":1"+after, 1))
-	return built.CheckSource(0, changed, new(changed.Capabilities())) != nil
+	return built.CheckSource(0, new(changed.Capabilities())) != nil
 }
 
 // isFormat5ChangeRefused is isURLChangeRefused for a token of format 5, and also changes the host.
@@ -216,9 +216,9 @@ func isFormat5ChangeRefused(t *testing.T, entry, before, after string) bool {
 	built, err := plan.Build("*", api.OrderInterleave, []plan.Input{{Name: "a", Connector: earlier}})
 	require.NoError(t, err)
 	changed := openEntry(t, "rest", strings.Replace(entry, "127.0.0.1:1", "localhost:2"+after, 1))
-	failure := built.CheckSource(0, changed, new(changed.Capabilities()))
+	failure := built.CheckSource(0, new(changed.Capabilities()))
 	built.Sources[0].ScopeHash = 0
-	require.Nil(t, built.CheckSource(0, changed, new(changed.Capabilities())), "the plan of an earlier release")
+	require.Nil(t, built.CheckSource(0, new(changed.Capabilities())), "the plan of an earlier release")
 	return failure != nil
 }
 
@@ -295,5 +295,5 @@ func TestAnotherScopeIDVoidsAPosition(t *testing.T) {
 	built, err := plan.Build("*", api.OrderInterleave, []plan.Input{input})
 	require.NoError(t, err)
 	changed := openEntry(t, "rest", entryByType["rest"]+"\nscope_id: south")
-	assert.ErrorContains(t, built.CheckSource(0, changed, new(changed.Capabilities())), "scope_id")
+	assert.ErrorContains(t, built.CheckSource(0, new(changed.Capabilities())), "scope_id")
 }

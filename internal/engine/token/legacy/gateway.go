@@ -14,7 +14,7 @@ type Upstream struct {
 	// Planned is the method in the node's plan, and StreamFormat that of its token.
 	Planned      iterator.Method
 	StreamFormat source.StreamFormat
-	// Define returns the stream with method, and with the cursors of package runahead if isGuarded.
+	// Define returns the stream with method, and with the cursors of the guard run_ahead if isGuarded.
 	Define func(method iterator.Method, isGuarded bool) *stream.Definition
 	// Scan passes the batches of definition from start to yield, until that returns false or the stream ends. It
 	// expects to read at least minRowCount rows.

@@ -1,4 +1,4 @@
-package runahead
+package iterator
 
 import (
 	"github.com/fedsearch/fedsearch/api"
@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// flagWidth counts the two flags of an encoded cursorPair and the validity bits of its cursors.
-	flagWidth = 4
-	// countWidth holds twice the greatest max_page_size.
-	countWidth = 15
+	// pairFlagWidth counts the two flags of an encoded cursorPair and the validity bits of its cursors.
+	pairFlagWidth = 4
+	// pairCountWidth holds twice the greatest max_page_size.
+	pairCountWidth = 15
 )
 
-// cursorPair is the wrapper's cursor. The zero value is the start of the stream.
+// cursorPair is the cursor of a stream with the guard run_ahead. The zero value is the start of the stream.
 type cursorPair struct {
 	main, ahead source.Cursor
 	// isAheadDone is true once the ahead cursor has reached the end, which shows that the stream has no cycle.
@@ -24,8 +24,25 @@ type cursorPair struct {
 	aheadRowCount, mainRowCount int
 }
 
+// GuardCapabilities returns capabilities with the sizes and the format of a cursorPair.
+func GuardCapabilities(capabilities source.Capabilities) source.Capabilities {
+	capabilities.MaxCursorBytes = getMaxPairBytes(capabilities.MaxCursorBytes)
+	capabilities.MaxTimeCursorBytes = getMaxPairBytes(capabilities.MaxTimeCursorBytes)
+	capabilities.CursorFormat += " run_ahead" // Tokens hold a hash of this text.
+	return capabilities
+}
+
+// AddGuard makes the cursors of c pairs. Unless its source requests the guard, only their main cursors advance.
+func (c *Contract) AddGuard() {
+	c.GuardedCursorBytes = max(c.Capabilities.GetMaxCursorBytes(c.Order), 1)
+	c.Capabilities = GuardCapabilities(c.Capabilities)
+}
+
+// IsGuarded reports whether AddGuard was called.
+func (c *Contract) IsGuarded() bool { return c.GuardedCursorBytes > 0 }
+
 func getMaxPairBytes(maxCursorBytes int) int {
-	return (flagWidth + 2*countWidth + 2*cursorpack.GetMaxWidth(maxCursorBytes) + 7) / 8
+	return (pairFlagWidth + 2*pairCountWidth + 2*cursorpack.GetMaxWidth(maxCursorBytes) + 7) / 8
 }
 
 // encode fails if a cursor of the source exceeds maxCursorBytes.
@@ -34,8 +51,8 @@ func (p cursorPair) encode(maxCursorBytes int) (source.Cursor, error) {
 	writer.WriteBool(p.isAheadDone)
 	writer.WriteBool(p.aheadRowCount > 0)
 	if p.aheadRowCount > 0 {
-		writer.WriteBits(uint64(p.aheadRowCount), countWidth)
-		writer.WriteBits(uint64(p.mainRowCount), countWidth)
+		writer.WriteBits(uint64(p.aheadRowCount), pairCountWidth)
+		writer.WriteBits(uint64(p.mainRowCount), pairCountWidth)
 	}
 	for _, cursor := range []source.Cursor{p.main, p.ahead} {
 		if !cursorpack.Fits(cursor.Value, maxCursorBytes) {
@@ -58,7 +75,7 @@ func decodePair(encoded source.Cursor) (cursorPair, error) {
 	pair := cursorPair{isAheadDone: reader.ReadBool()}
 	hasCounts := reader.ReadBool()
 	if hasCounts {
-		pair.aheadRowCount, pair.mainRowCount = int(reader.ReadBits(countWidth)), int(reader.ReadBits(countWidth))
+		pair.aheadRowCount, pair.mainRowCount = int(reader.ReadBits(pairCountWidth)), int(reader.ReadBits(pairCountWidth))
 	}
 	for _, cursor := range []*source.Cursor{&pair.main, &pair.ahead} {
 		if reader.ReadBool() {

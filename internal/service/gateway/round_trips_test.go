@@ -52,8 +52,8 @@ func startUnevenSites(b *testing.B, seed uint64, textPushdown string) *unevenSit
 	return started
 }
 
-// pageCosts sums the costs of some pages. repeatCount counts those that sent a site more than one request.
-type pageCosts struct{ pageCount, repeatCount, requestCount, rowCount float64 }
+// pageCosts sums the costs of some pages. secondCount and fourthCount count those that sent a site at least so many requests.
+type pageCosts struct{ pageCount, secondCount, fourthCount, requestCount, rowCount float64 }
 
 // readPage adds the costs of request to costs.
 func (u *unevenSites) readPage(b *testing.B, request api.SearchRequest, costs *pageCosts) (nextToken string) {
@@ -69,7 +69,10 @@ func (u *unevenSites) readPage(b *testing.B, request api.SearchRequest, costs *p
 	page.Release()
 	addCounters(1)
 	if costs.pageCount++; maxRequestCount > 1 {
-		costs.repeatCount++
+		costs.secondCount++
+	}
+	if maxRequestCount > 3 {
+		costs.fourthCount++
 	}
 	return page.NextPageToken
 }
@@ -91,7 +94,8 @@ func BenchmarkSecondSiteRequests(b *testing.B) {
 					}
 				}
 				for index, name := range []string{"first", "next"} {
-					b.ReportMetric(100*costs[index].repeatCount/costs[index].pageCount, name+"-second-%")
+					b.ReportMetric(100*costs[index].secondCount/costs[index].pageCount, name+"-second-%")
+					b.ReportMetric(100*costs[index].fourthCount/costs[index].pageCount, name+"-fourth-%")
 					b.ReportMetric(costs[index].requestCount/costs[index].pageCount, name+"-requests")
 					b.ReportMetric(costs[index].rowCount/costs[index].pageCount, name+"-rows")
 				}

@@ -123,7 +123,7 @@ func (w *Walk) newReplyBudget() replyBudget {
 	matchCount := float64(1 + w.state.RowOffset)
 	return replyBudget{
 		usualCount:   total * float64(w.pageSize-len(w.page.Rows)) / matchCount,
-		trustedCount: freeReplies + float64(searchGrowth*total*matchCount),
+		trustedCount: freeReplies + float64(w.getSearchGrowth()*total*matchCount),
 		isUnlimited:  w.options.ReadAhead > 0,
 	}
 }

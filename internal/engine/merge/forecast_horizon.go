@@ -159,7 +159,7 @@ func (i *input) hasRecentMatches() bool {
 // tried instead, unless a cluster has ended, after which it says little.
 func (m *timeMerge) findSearchOffset(model *scanModel, matchCount float64) float64 {
 	replyCount := m.countConsumedReplies()
-	offset := findOffset(model.replies, searchGrowth*(replyCount+float64(len(model.indexes))))
+	offset := findOffset(model.replies, m.getSearchGrowth()*(replyCount+float64(len(model.indexes))))
 	if walkRowsPerMatch := m.getWalkRowsPerMatch(); !m.hasClusters(model.indexes, walkRowsPerMatch) {
 		return min(offset, findOffset(model.rows, matchCount*walkRowsPerMatch*float64(m.missCount)))
 	}

@@ -15,14 +15,25 @@ const (
 	rejectedRowFactor = 4
 	// largeSiteShare is the share of the sources from which a site reads for a whole page, whatever the pace.
 	largeSiteShare = 0.4
-	// densePaceFactor multiplies the span of time that is allowed for a page unless it is a scan.
-	densePaceFactor = 2
 	// siteSpareShare is the share of a page by which the turns at sites exceed their forecast.
 	siteSpareShare = 0.2
+	// In a scan without a horizon, a site reads for scanShareFactor times its share of the page and spareScanMatches more, within
+	// its share of scanRowsPerPage.
+	scanShareFactor, spareScanMatches, scanRowsPerPage = 3, 5, MaxScannedRows / 2
+	// Once a forecast has failed, a further round trip to a site costs more than unused rows there. siteSearchGrowth replaces
+	// searchGrowth, and missedRowFactor multiplies the demands of filtered sources.
+	siteSearchGrowth, missedRowFactor = 3, 2
 )
 
 func (w *Walk) isAtSite(index int) bool {
 	return w.options.GetSiteShare != nil && w.options.GetSiteShare(index) > 0
+}
+
+func (w *Walk) getSearchGrowth() float64 {
+	if w.options.GetSiteShare != nil {
+		return siteSearchGrowth
+	}
+	return searchGrowth
 }
 
 // guessSiteFilters lets the forecasts take a source behind a gateway for unfiltered if it pushes its whole filter, and has
@@ -76,6 +87,9 @@ func (w *Walk) widenSiteDemand(index int, demand iterator.Demand) iterator.Deman
 		demand.MinMatchCount = demand.MinRowCount
 		demand.MaxRowCount = max(rejectedRowFactor*demand.MinRowCount, int64(w.plan.Sources[index].Window))
 	}
+	if planned := w.plan.Sources[index]; w.missCount > 0 && planned.IsFiltered && !planned.HasTightQuota {
+		demand.MinRowCount *= missedRowFactor
+	}
 	if w.inputs[index].requestedRows == 0 && w.missCount == 0 && w.scannedRows == 0 {
 		demand.Goal, demand.PageLimit = w.getSiteGoal(index), w.getPageLimit(index)
 	}
@@ -87,7 +101,7 @@ func (w *Walk) getPageLimit(index int) iterator.PageLimit {
 	if !w.options.AllowsWithholding {
 		return iterator.PageLimit{}
 	}
-	limit := iterator.PageLimit{MatchCount: w.pageSize, Horizon: w.pageHorizon}
+	limit := iterator.PageLimit{MatchCount: w.pageSize, Horizon: w.provenHorizon}
 	if w.plan.Order != api.OrderInterleave {
 		return limit
 	}
@@ -121,27 +135,29 @@ func (w *Walk) getSiteGoal(index int) iterator.Goal {
 		if !goal.IsByKey { // The turns leave some of the matches that were read for the next page.
 			goal.MatchCount += int64(matchMargin * math.Sqrt(float64(w.pageSize)))
 		}
-	case planned.IsFiltered && !goal.Horizon.HasValue(): // If each site scanned without a bound, most of that would be unused.
-		return iterator.Goal{}
+	case planned.IsFiltered && !goal.Horizon.HasValue(): // If each site scanned for a whole page, most of that would be unused.
+		goal.MatchCount = min(goal.MatchCount, int64(scanShareFactor*share*float64(w.pageSize))+spareScanMatches)
+		goal.MaxRowCount = int64(share * scanRowsPerPage)
 	}
 	return goal
 }
 
-// setSiteHorizon records a key that the page is unlikely to pass.
+// setSiteHorizon records a key that the page cannot pass, or in a scan one that it is unlikely to.
 func (m *timeMerge) setSiteHorizon() {
 	least := m.findLeastHead()
 	if m.options.GetSiteShare == nil || m.options.ReadAhead > 0 || least < 0 {
 		return
 	}
-	rowCount := m.pageSize + int(math.Sqrt(float64(m.pageSize))) + 1
-	if m.getWalkRowsPerMatch() < minScanRowsPerMatch {
-		rowCount *= densePaceFactor
+	if m.hasStoredHorizon() {
+		m.provenHorizon = m.start.Horizon
+	} else {
+		m.provenHorizon = m.findHorizon(m.pageSize + 1).Key
 	}
-	m.siteGoal = iterator.Goal{IsByKey: true, Horizon: m.estimateScanEnd(least, rowCount)}
-	if m.provenHorizon = m.findHorizon(m.pageSize + 1).Key; m.provenHorizon.Compare(m.siteGoal.Horizon) < 0 {
-		m.siteGoal.Horizon = m.provenHorizon
+	m.siteGoal = iterator.Goal{IsByKey: true, Horizon: m.provenHorizon}
+	if m.hasStoredHorizon() || m.getWalkRowsPerMatch() < minScanRowsPerMatch {
+		return
 	}
-	if m.pageHorizon = m.provenHorizon; m.hasStoredHorizon() {
-		m.pageHorizon = m.start.Horizon
+	if end := m.estimateScanEnd(least, m.pageSize+int(math.Sqrt(float64(m.pageSize)))+1); end.Compare(m.provenHorizon) < 0 {
+		m.siteGoal.Horizon = end
 	}
 }

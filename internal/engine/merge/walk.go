@@ -93,11 +93,9 @@ type Walk struct {
 	pageSize, byteCount, scannedRows int
 	// missCount counts the times that the merge needed a row that no forecast had asked for.
 	missCount int
-	// siteGoal is set in a time order, without its MatchCount. The known heads fill the page up to provenHorizon.
+	// siteGoal is set in a time order, without its MatchCount. Unchanged sources fill the page up to provenHorizon.
 	siteGoal      iterator.Goal
 	provenHorizon iterator.Key
-	// pageHorizon is iterator.PageLimit.Horizon.
-	pageHorizon iterator.Key
 	// endRate is that of the last forecast. forecast_ends.go defines it.
 	endRate float64
 	// isUninterruptible is true once a token has proved too small for the progress of a search.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 )
@@ -33,7 +34,7 @@ type checker struct {
 	violations map[promise][]string
 	reported   map[string]bool
 
-	keyRotations []interval
+	keyRotations, catalogChanges []interval
 	// nodeFaults holds the periods in which a node was failing, starting, reloading or cut off.
 	nodeFaults   []interval
 	states       map[*exchange]*pageState
@@ -51,7 +52,10 @@ type bodyKey struct {
 	keyIndex int
 }
 
-const anyKeyIndex = -1
+const (
+	anyKeyIndex = -1
+	timeLayout  = "15:04:05.000"
+)
 
 func newChecker() *checker {
 	return &checker{
@@ -82,7 +86,8 @@ func (c *checker) rejectReply(e *exchange, broken promise, format string, argume
 	c.reported[key] = true
 	text := fmt.Sprintf("%v: %s", e.search, fmt.Sprintf(format, arguments...))
 	for depth := 0; e != nil && depth < *traceDepth; depth++ {
-		text += fmt.Sprintf("\n\t%s %s: ticks %d to %d, row_offset %d, %d rows, %s %v, unverified %.60s", e.start.Format("15:04:05.000"), e.move,
+		text += fmt.Sprintf("\n\t%s for %v, %s: ticks %d to %d, row_offset %d, %d rows, %s %v, unverified %.60s",
+			e.start.Format(timeLayout), e.end.Sub(e.start).Round(time.Millisecond), e.move,
 			e.firstTick, e.lastTick, e.info.RowOffset, len(e.rows), e.info.StopReason, e.listFailures(), fmt.Sprint(e.info.UnverifiedSources))
 		e = e.origin
 	}
@@ -146,7 +151,8 @@ func (c *checker) checkBody(e *exchange) {
 	c.addEvidence(promiseSamePage, fmt.Sprintf("%s pages compared", e.move), min(len(earlierPages), 1))
 	for _, earlier := range earlierPages {
 		if earlier.bodyDigest != e.bodyDigest {
-			c.rejectReply(e, promiseSamePage, "the body differs from that of a %s page (equal rows: %t, page_token: %t, next_page_token: %t)", earlier.move,
+			c.rejectReply(e, promiseSamePage, "the body differs from that of a %s page from %s to %s (equal rows: %t, page_token: %t, next_page_token: %t)",
+				earlier.move, earlier.start.Format(timeLayout), earlier.end.Format(timeLayout),
 				slices.Equal(earlier.rows, e.rows), earlier.info.PageToken == e.info.PageToken, earlier.info.NextPageToken == e.info.NextPageToken)
 		}
 	}
@@ -180,6 +186,8 @@ func (c *checker) checkFailures(e *exchange) {
 	case e.problem == nil:
 	case e.problem.Code == api.CodeOverloaded && slices.ContainsFunc(c.nodeFaults, e.overlaps):
 		c.addEvidence(promiseKeptPosition, "refusals with overloaded", 1)
+	case e.followsCatalogChange() && slices.ContainsFunc(c.catalogChanges, e.overlaps):
+		c.addEvidence(promiseKeptPosition, "refusals with "+string(e.problem.Code), 1)
 	case e.problem.Code != api.CodeSourceFailed:
 		c.rejectReply(e, promiseKeptPosition, "a valid request was refused: %v", e.problem)
 	case len(failures) == 0:

@@ -27,7 +27,7 @@ type deployment struct {
 	// temporaryDirectory is the HOME and TMPDIR of the nodes and gateways.
 	temporaryDirectory string
 	sources            []*source
-	gateways           []*gateway
+	sites              []*site
 	nodes              *cluster.Cluster
 	peerProxies        []*peerProxy
 	partitions         []interval
@@ -35,21 +35,29 @@ type deployment struct {
 	ownerChanges []interval
 	// keyRotations holds the periods in which the nodes sealed tokens with different keys.
 	keyRotations []interval
+	// catalogChanges holds the periods in which the nodes had different catalogs, or lacked some of the sources.
+	catalogChanges []interval
 }
 
-type gateway struct {
-	*cluster.Process
+type site struct {
+	replicas []*cluster.Process
+	// proxies is parallel to replicas, or empty if the nodes reach those directly.
+	proxies []*peerProxy
 	sources []*source
 	entries []map[string]any
 }
 
-func startDeployment(t *testing.T, random *rand.Rand) *deployment {
+func newDeployment(t *testing.T) *deployment {
 	d := &deployment{binaryPath: filepath.Join(t.TempDir(), "fedsearch"), temporaryDirectory: t.TempDir()}
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", d.binaryPath, "../../cmd/fedsearch").CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	return d
+}
 
+// startMixedFederation starts sources of every kind, a fifth of them behind gateways.
+func (d *deployment) startMixedFederation(t *testing.T, random *rand.Rand) {
 	for range gatewayCount {
-		d.gateways = append(d.gateways, &gateway{})
+		d.sites = append(d.sites, &site{})
 	}
 	var entries []map[string]any
 	for index := range sourceCount {
@@ -59,21 +67,15 @@ func startDeployment(t *testing.T, random *rand.Rand) *deployment {
 			entries = append(entries, added.startServer(t))
 			continue
 		}
-		site := d.gateways[index%gatewayCount]
-		site.sources = append(site.sources, added)
-		site.entries = append(site.entries, added.startServer(t))
+		d.sites[index%gatewayCount].addSource(added, added.startServer(t))
 	}
-	sites := d.startCluster(t, 0, nil)
-	for index, site := range d.gateways {
-		entries = append(entries, d.startGateway(t, sites, site, fmt.Sprint("gateway-", index))...)
-	}
+	entries = append(entries, d.startSites(t, 1)...)
 	for _, entry := range entries {
 		if random.IntN(2) == 0 {
 			entry["max_row_bytes"] = reloadedValues[0]
 		}
 	}
 	d.startNodes(t, entries)
-	return d
 }
 
 func (d *deployment) startNodes(t *testing.T, entries []map[string]any) {
@@ -104,25 +106,42 @@ func (d *deployment) startCluster(t *testing.T, engineCount int, config map[stri
 	return started
 }
 
-// startGateway returns the entries that the gateway prints for the nodes.
-func (d *deployment) startGateway(t *testing.T, sites *cluster.Cluster, site *gateway, name string) []map[string]any {
-	config, err := yaml.Marshal(map[string]any{"sources": site.entries, "log_level": "debug"})
-	require.NoError(t, err)
-	configPath := filepath.Join(sites.Directory, name+".yaml")
-	require.NoError(t, os.WriteFile(configPath, config, 0o600))
-	site.Process, err = sites.StartGateway(t.Context(), name, configPath)
-	require.NoError(t, err)
+func (s *site) addSource(added *source, entry map[string]any) {
+	s.sources, s.entries = append(s.sources, added), append(s.entries, entry)
+}
 
-	output, err := exec.CommandContext(t.Context(), d.binaryPath, "gateway", "--config", configPath, "--print-sources", site.GetURL()).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	var printed struct{ Sources []map[string]any }
-	require.NoError(t, yaml.Unmarshal(output, &printed))
-	return printed.Sources
+// startSites returns the entries that the gateways print for the nodes.
+func (d *deployment) startSites(t *testing.T, replicaCount int) (entries []map[string]any) {
+	gateways := d.startCluster(t, 0, nil)
+	for index, started := range d.sites {
+		config, err := yaml.Marshal(map[string]any{"sources": started.entries, "log_level": "debug"})
+		require.NoError(t, err)
+		configPath := filepath.Join(gateways.Directory, fmt.Sprintf("site-%d.yaml", index))
+		require.NoError(t, os.WriteFile(configPath, config, 0o600))
+		arguments := []string{"gateway", "--config", configPath}
+		for replicaIndex := range replicaCount {
+			replica, err := gateways.StartGateway(t.Context(), fmt.Sprintf("gateway-%d-%d", index, replicaIndex), configPath)
+			require.NoError(t, err)
+			started.replicas = append(started.replicas, replica)
+			address := replica.Address
+			if len(started.proxies) > 0 {
+				go started.proxies[replicaIndex].acceptConnections(t.Context(), address)
+				address = started.proxies[replicaIndex].listener.Addr().String()
+			}
+			arguments = append(arguments, "--print-sources", "http://"+address)
+		}
+		output, err := exec.CommandContext(t.Context(), d.binaryPath, arguments...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		var printed struct{ Sources []map[string]any }
+		require.NoError(t, yaml.Unmarshal(output, &printed))
+		entries = append(entries, printed.Sources...)
+	}
+	return entries
 }
 
 func (d *deployment) listProcesses() (processes []*cluster.Process) {
-	for _, site := range d.gateways {
-		processes = append(processes, site.Process)
+	for _, listed := range d.sites {
+		processes = append(processes, listed.replicas...)
 	}
 	return append(processes, d.nodes.Engines...)
 }

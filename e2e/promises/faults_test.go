@@ -12,8 +12,10 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -94,14 +96,18 @@ func (d *deployment) injectSourceFaults(ctx context.Context, random *rand.Rand) 
 }
 
 func (s *source) injectFault(ctx context.Context, fault sourceFault) {
-	if ctx.Err() != nil {
-		return
-	}
-	defer s.recordOutage(time.Now(), failureCodes[fault]...)
 	duration := sourceFaultDuration
 	if fault == faultHang {
 		duration = hangDuration
 	}
+	s.injectFaultFor(ctx, fault, duration)
+}
+
+func (s *source) injectFaultFor(ctx context.Context, fault sourceFault, duration time.Duration) {
+	if ctx.Err() != nil {
+		return
+	}
+	defer s.recordOutage(time.Now(), failureCodes[fault]...)
 	s.applyChange(nil, func(*transaction) { s.activeFault.Store(int32(fault)) })
 	_ = sleep.For(ctx, duration)
 	s.applyChange(nil, func(*transaction) { s.activeFault.Store(int32(faultNone)) })
@@ -116,10 +122,10 @@ func (d *deployment) changeSources(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// injectProcessFaults injects each fault of a node, a gateway or the links between nodes once, in random order.
-func (d *deployment) injectProcessFaults(ctx context.Context, random *rand.Rand) error {
+// listProcessFaults returns each fault of a node, a gateway or the links between nodes.
+func (d *deployment) listProcessFaults(ctx context.Context, random *rand.Rand) []func() error {
 	nodes := d.nodes.Engines
-	faults := []func() error{
+	return []func() error{
 		func() error { return d.failNodes(ctx, killProcess, drawOne(random, nodes...)) },
 		func() error { return d.failNodes(ctx, killProcess, nodes...) },
 		func() error { return d.failNodes(ctx, pauseProcess, drawOne(random, nodes...)) },
@@ -128,17 +134,20 @@ func (d *deployment) injectProcessFaults(ctx context.Context, random *rand.Rand)
 		func() error { return d.partitionNodes(ctx, drawOne(random, d.peerProxies...)) },
 		func() error { return d.partitionNodes(ctx, d.peerProxies...) },
 		func() error {
-			return drawOne(random, d.gateways...).injectFault(ctx, drawOne(random, killProcess, pauseProcess, restartProcess))
+			return drawOne(random, d.sites...).injectOutage(ctx, drawOne(random, killProcess, pauseProcess, restartProcess))
 		},
 		func() error { return d.rotateKey(ctx) },
 	}
+}
+
+// injectFaults injects each of faults once, in random order.
+func injectFaults(t *testing.T, random *rand.Rand, faults []func() error) {
 	for _, index := range random.Perm(len(faults)) {
 		time.Sleep(faultGap)
-		if err := faults[index](); err != nil {
-			return err
-		}
+		start := time.Now()
+		require.NoError(t, faults[index]())
+		t.Logf("fault %d from %s to %s", index, start.Format(timeLayout), time.Now().Format(timeLayout))
 	}
-	return nil
 }
 
 // processFault returns when the process serves again.
@@ -146,19 +155,24 @@ type processFault = func(context.Context, *cluster.Process) error
 
 func (d *deployment) failNodes(ctx context.Context, fault processFault, nodes ...*cluster.Process) error {
 	start := time.Now()
-	var group errgroup.Group
-	for _, node := range nodes {
-		group.Go(func() error { return fault(ctx, node) })
-	}
-	err := group.Wait()
+	err := failProcesses(ctx, fault, nodes)
 	d.ownerChanges = append(d.ownerChanges, interval{start, time.Now()})
 	return err
 }
 
-func (g *gateway) injectFault(ctx context.Context, fault processFault) error {
+func failProcesses(ctx context.Context, fault processFault, processes []*cluster.Process) error {
+	var group errgroup.Group
+	for _, process := range processes {
+		group.Go(func() error { return fault(ctx, process) })
+	}
+	return group.Wait()
+}
+
+// injectOutage makes every replica of s fail.
+func (s *site) injectOutage(ctx context.Context, fault processFault) error {
 	start := time.Now()
-	err := fault(ctx, g.Process)
-	for _, affected := range g.sources {
+	err := failProcesses(ctx, fault, s.replicas)
+	for _, affected := range s.sources {
 		affected.recordOutage(start, api.SourceUnreachable, api.SourceTimeout, api.SourceInvalidResponse)
 	}
 	return err
@@ -206,7 +220,7 @@ func (d *deployment) rotateKey(ctx context.Context) error {
 
 // replaceFile returns when every node has reloaded.
 func (d *deployment) replaceFile(ctx context.Context, path string, content []byte, firstNode *cluster.Process) error {
-	expectedReloadCount := d.countReloads() + nodeCount
+	expectedReloadCount := d.countReloads() + len(d.nodes.Engines)
 	err := errors.Join(
 		os.WriteFile(path+".new", content, 0o600),
 		os.Rename(path+".new", path),

@@ -19,7 +19,7 @@ const (
 	redialInterval = time.Second
 )
 
-// peerProxy forwards the links that other nodes open to one node. Clients and sources do not use it.
+// peerProxy forwards the links that nodes open to one node or gateway. Clients and sources do not use it.
 type peerProxy struct {
 	listener net.Listener
 	// forwarding is locked for writing during a partition.

@@ -30,12 +30,30 @@ var (
 	traceDepth      = flag.Int("trace-depth", 4, "number of requests that are printed with a violation")
 )
 
+// scenario is a deployment with its searches and its faults.
+type scenario struct {
+	start        func(*deployment, *testing.T, *rand.Rand)
+	drawSearches func(*rand.Rand, []*source) []*search
+	// listFaults returns the faults of one round. Each returns when it has ended.
+	listFaults func(*deployment, context.Context, *rand.Rand) []func() error
+	// requiredEvidence lists the cases that the record must have, besides those of every scenario.
+	requiredEvidence []string
+}
+
 func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
+	checkScenario(t, scenario{
+		start: (*deployment).startMixedFederation, drawSearches: drawSearches, listFaults: (*deployment).listProcessFaults,
+		requiredEvidence: []string{"3 kept position: pages after an interruption", "source limits: requests"},
+	})
+}
+
+func checkScenario(t *testing.T, checked scenario) {
 	if testing.Short() {
 		t.Skip("this process serves the sources, and is too slow for that with the race detector on 2 cores; scripts/test runs it without")
 	}
 	random := rand.New(rand.NewPCG(*seed, 0))
-	d := startDeployment(t, random)
+	d := newDeployment(t)
+	checked.start(d, t, random)
 	directoryBefore, err := os.Stat(d.temporaryDirectory)
 	require.NoError(t, err)
 	c := newChecker()
@@ -45,13 +63,13 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var tasks sync.WaitGroup
-	clients := d.startClients(ctx, faultPhase, &tasks, random, t.TempDir())
+	clients := d.startClients(ctx, faultPhase, &tasks, random, checked.drawSearches(random, d.sources), t.TempDir())
 	for _, inject := range []func(context.Context, *rand.Rand){d.changeSources, d.injectSourceFaults} {
 		taskRandom := forkRandom(random)
 		tasks.Go(func() { inject(faultPhase, taskRandom) })
 	}
 	for range *roundCount {
-		require.NoError(t, d.injectProcessFaults(ctx, random))
+		injectFaults(t, random, checked.listFaults(d, ctx, random))
 		for _, process := range d.listProcesses() {
 			metrics, err := fetchMetrics(ctx, process.GetURL())
 			require.NoError(t, err)
@@ -63,6 +81,7 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 	tasks.Wait()
 
 	c.keyRotations = d.keyRotations
+	c.catalogChanges = d.catalogChanges
 	c.nodeFaults = slices.Concat(d.ownerChanges, d.partitions)
 	for _, finished := range clients {
 		c.checkHistory(finished.history)
@@ -70,8 +89,8 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 			c.rejectReply(last, promiseKeptPosition, "the walk did not end within %v of the last fault: %v %s", completionTimeout, last.problem, last.defect)
 		}
 	}
-	for _, checked := range d.sources {
-		c.checkSourceRequests(checked)
+	for _, served := range d.sources {
+		c.checkSourceRequests(served)
 	}
 	for _, process := range d.listProcesses() {
 		log, err := os.ReadFile(process.LogPath)
@@ -81,32 +100,22 @@ func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 	directoryAfter, err := os.Stat(d.temporaryDirectory)
 	require.NoError(t, err)
 	assert.Equal(t, directoryBefore.ModTime(), directoryAfter.ModTime(), "a process created a file in its HOME or TMPDIR")
-	c.reportResult(t, d.sources)
-	d.logNodeFaults(t)
-}
-
-func (d *deployment) logNodeFaults(t *testing.T) {
-	const layout = "15:04:05.000"
-	for _, change := range d.ownerChanges {
-		t.Logf("owner change from %s to %s", change.start.Format(layout), change.end.Format(layout))
-	}
-	for _, logged := range d.partitions {
-		t.Logf("partition from %s to %s", logged.start.Format(layout), logged.end.Format(layout))
-	}
+	c.reportResult(t, d.sources, checked.requiredEvidence)
 }
 
 func forkRandom(random *rand.Rand) *rand.Rand {
 	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 }
 
-func (d *deployment) startClients(ctx, faultPhase context.Context, tasks *sync.WaitGroup, random *rand.Rand, outputDirectory string) (clients []*client) {
+func (d *deployment) startClients(
+	ctx, faultPhase context.Context, tasks *sync.WaitGroup, random *rand.Rand, searches []*search, outputDirectory string,
+) (clients []*client) {
 	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *clientCount}}
 	startClient := func(run func(*client)) {
 		started := &client{deployment: d, httpClient: httpClient, random: forkRandom(random), faultPhase: faultPhase}
 		clients = append(clients, started)
 		tasks.Go(func() { run(started) })
 	}
-	searches := drawSearches(random, d.sources)
 	for range *clientCount {
 		startClient(func(c *client) { c.walkSearches(ctx, searches) })
 	}
@@ -132,14 +141,14 @@ func (d *deployment) startClients(ctx, faultPhase context.Context, tasks *sync.W
 	return clients
 }
 
-func (c *checker) reportResult(t *testing.T, sources []*source) {
+func (c *checker) reportResult(t *testing.T, sources []*source, requiredEvidence []string) {
 	for _, kind := range slices.Sorted(maps.Keys(c.evidence)) {
 		t.Logf("%s: %d", kind, c.evidence[kind])
 	}
-	for _, kind := range []string{
+	for _, kind := range append([]string{
 		"1 same page: bookmark pages compared", "2 exactly once: walks ended after a change", "2 exactly once: bookmarks reopened after a change",
-		"2 count: counts", "3 kept position: pages after an interruption", "3 kept position: export batches and files", "source limits: requests",
-	} {
+		"2 count: counts", "3 kept position: export batches and files",
+	}, requiredEvidence...) {
 		assert.Positive(t, c.evidence[kind], "the record has no case of %q", kind)
 	}
 	for broken, violations := range c.violations {

@@ -41,7 +41,7 @@ func (s *search) String() string {
 // drawSearches returns, for each order, searches of all sources, of those that allow previous pages, of each source with limits,
 // and of random subsets.
 func drawSearches(random *rand.Rand, sources []*source) (searches []*search) {
-	reversible := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return s.class != federation.ClassSeekable || s.hasUnorderedTies })
+	reversible := listReversibleSources(sources)
 	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
 		for _, selected := range [][]*source{sources, sources, sources, reversible} {
 			searches = append(searches, &search{drawOne(random, queries[2:]...), order, selected})
@@ -61,6 +61,17 @@ func drawSearches(random *rand.Rand, sources []*source) (searches []*search) {
 		}
 	}
 	return searches
+}
+
+func listReversibleSources(sources []*source) []*source {
+	return slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return s.class != federation.ClassSeekable || s.hasUnorderedTies })
+}
+
+func drawSubset(random *rand.Rand, sources []*source, count int) (subset []*source) {
+	for _, index := range random.Perm(len(sources))[:count] {
+		subset = append(subset, sources[index])
+	}
+	return subset
 }
 
 func (s *search) listSourceNames() (names []string) {

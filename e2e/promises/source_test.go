@@ -43,18 +43,18 @@ type limits struct {
 }
 
 type sourceSettings struct {
-	name, idPrefix    string
-	class             federation.Class
-	paging            pagingStyle
-	maxPageSize       int
-	distinctTimeCount int64
-	latency           time.Duration
-	limits            limits
+	name, idPrefix        string
+	class                 federation.Class
+	paging                pagingStyle
+	rowCount, maxPageSize int
+	distinctTimeCount     int64
+	latency               time.Duration
+	limits                limits
 	// hasUnorderedTies makes it a REST source, because the native protocol orders ties by id.
 	hasUnorderedTies                                  bool
 	hasRowsWithoutTime, hasShortReplies, isRankedByID bool
 	searchesText, hasExtensions, usesHTTP2            bool
-	isBehindGateway, isFaulty                         bool
+	isBehindGateway, isFaulty, declaresNullKeys       bool
 }
 
 // interval is a period of wall time.
@@ -137,13 +137,18 @@ func TestEndedHangExplainsOnlyAShortTimeout(t *testing.T) {
 	assert.False(t, hung.hasHungRequest(interval{page.start, page.start.Add(133 * time.Millisecond)}, "the source was silent for 133ms"))
 }
 
-// drawSource fixes the role of a source by its index, so that every seed has each role, and draws the rest.
 func drawSource(random *rand.Rand, index int) *source {
+	return newSource(random, drawSettings(random, index))
+}
+
+// drawSettings fixes the role of a source by its index, so that every seed has each role, and draws the rest.
+func drawSettings(random *rand.Rand, index int) sourceSettings {
 	settings := sourceSettings{
 		name:               fmt.Sprintf("s%02d", index),
 		idPrefix:           drawOne(random, "", "", contentMarker),
 		class:              federation.ClassSeekable,
 		paging:             pagingStyle(random.IntN(int(pagingStyleCount))),
+		rowCount:           initialRowCount,
 		maxPageSize:        drawOne(random, 40, 100, 1000),
 		distinctTimeCount:  drawOne[int64](random, rowTimeSpan, rowTimeSpan, 1460, 80, 8),
 		latency:            time.Duration(5+random.IntN(25)) * time.Millisecond,
@@ -177,6 +182,10 @@ func drawSource(random *rand.Rand, index int) *source {
 		settings.maxPageSize = 200
 		settings.latency = 50 * time.Millisecond
 	}
+	return settings
+}
+
+func newSource(random *rand.Rand, settings sourceSettings) *source {
 	created := &source{sourceSettings: settings, table: table{rowsByText: map[string]*row{}, usedIDs: map[int64]bool{}}}
 	created.applyChange(random, (*transaction).insertInitialRows)
 	return created
@@ -200,6 +209,9 @@ func (s *source) startServer(t *testing.T) map[string]any {
 	entry["max_page_size"] = s.maxPageSize
 	if s.paging >= pagingHiddenOffset {
 		entry["max_cursor_bytes"] = cursorBytes
+	}
+	if s.declaresNullKeys {
+		entry["null_keys"] = "none"
 	}
 	if s.limits != (limits{}) {
 		entry["limits"] = s.limits

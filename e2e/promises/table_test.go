@@ -163,7 +163,7 @@ var changes = []func(*transaction){
 
 func (t *transaction) insertInitialRows() {
 	t.next.tieMultiplier = 1
-	for range initialRowCount {
+	for range t.source.rowCount {
 		t.insertRow(t.drawTime())
 	}
 }

@@ -233,9 +233,11 @@ func (p *mixedProof) completeWindow(rows *window) (_ *window, runStart int) {
 	// A start at a key follows the rows without one that precede the first with that key, unless ranges left them for
 	// last.
 	isAtKey := key != FirstKey && p.keyed.tieCount == 0 && p.keyed.repeats == tieRepeats{}
-	for ; isAtKey && !p.plainRules.declaresTrailingNulls(); runStart++ {
-		if runStart == len(rows.rows) || !lacksKey(rows.rows[runStart]) {
-			break
+	if isAtKey && !p.plainRules.declaresTrailingNulls() {
+		if unkeyedCount := slices.IndexFunc(rows.rows[runStart:], hasKey); unkeyedCount >= 0 {
+			runStart += unkeyedCount
+		} else if !p.mayEndWithUnkeyedRows(runStart) {
+			runStart = len(rows.rows)
 		}
 	}
 	completed := *rows
@@ -243,10 +245,17 @@ func (p *mixedProof) completeWindow(rows *window) (_ *window, runStart int) {
 	return &completed, runStart
 }
 
+// mayEndWithUnkeyedRows reports whether the rows from runStart on, which have no key, come last unless a key follows.
+// Those of a stream without any key count as the oldest.
+func (p *mixedProof) mayEndWithUnkeyedRows(runStart int) bool {
+	followsKey := runStart > 0 || p.lastPassed.isKnown()
+	return p.keyed.tail != tailAbsent && (followsKey || p.plainRules.Ordering.IsDescending)
+}
+
 func (p *mixedProof) passRows(passed *window) {
 	completed, runStart := p.completeWindow(passed)
 	p.keyed.passRows(completed)
-	if runStart > 0 {
+	if runStart > 0 && hasKey(passed.rows[runStart-1]) {
 		p.lastPassed = newRowHash(passed.rows[runStart-1].Hash, fullHashWidth)
 	}
 }

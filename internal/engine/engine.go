@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
@@ -79,8 +80,10 @@ type boundSource struct {
 	hasTimeRanges bool
 	// valueLister is nil unless the connector is one.
 	valueLister source.ValueLister
-	rowSize     prefetch.RowSize
-	fallbacks   fallbackHistory
+	// openCustodiansTime is when valueLister last had no list of custodians, in Unix nanoseconds, or zero.
+	openCustodiansTime atomic.Int64
+	rowSize            prefetch.RowSize
+	fallbacks          fallbackHistory
 	// member is nil unless the source is behind a gateway.
 	member *site.Member
 }

@@ -40,6 +40,9 @@ type openedWalk struct {
 	unguardedIndexes []int
 	// scopeLogs is parallel to them in an export, and nil otherwise.
 	scopeLogs []source.ScopeLog
+	// uncertainValues holds the fields with a term that no cached list spells, once hasPrefetchedValues.
+	uncertainValues     []*fieldValues
+	hasPrefetchedValues bool
 	// termReport is nil unless the request is a count with terms.
 	termReport *termReport
 }

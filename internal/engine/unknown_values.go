@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -29,24 +30,31 @@ const (
 type fieldValues struct {
 	field query.Field
 	terms []query.BoundTerm
-	// sources lists those that have the field. sets is parallel to it.
+	// sources lists those that have the field.
 	sources []*boundSource
-	sets    []source.ValueSet
+	// sets holds the closed sets by the index of their source.
+	sets map[int]source.ValueSet
 }
 
 // listUnknownValueNotices reports each value in the query that no source with a closed set of values has.
 func (w *openedWalk) listUnknownValueNotices() (notices []api.SourceFailure) {
-	for _, values := range w.listFieldValues() {
+	w.prefetchValues()
+	for _, values := range w.uncertainValues {
 		notices = append(notices, values.listNotices()...)
 	}
 	return notices
 }
 
-// prefetchValues starts the requests that listUnknownValueNotices will wait for, so that they overlap the reads of the page.
+// prefetchValues sets uncertainValues at its first call. It starts the requests that listUnknownValueNotices will wait for, so that
+// they overlap the reads of the page.
 func (w *openedWalk) prefetchValues() {
-	for _, values := range w.listFieldValues() {
-		values.peekSets(math.MaxInt64)
-		if values.hasClosedSet() && len(values.selectUnknownTerms(slices.Clone(values.terms))) > 0 {
+	if w.hasPrefetchedValues {
+		return
+	}
+	w.hasPrefetchedValues = true
+	w.uncertainValues = slices.DeleteFunc(w.listFieldValues(), (*fieldValues).areTermsKnown)
+	for _, values := range w.uncertainValues {
+		if len(values.sets) > 0 && len(values.selectUnknownTerms(slices.Clone(values.terms))) > 0 {
 			values.peekSets(currentValuesAge)
 		}
 	}
@@ -58,29 +66,29 @@ func (w *openedWalk) listFieldValues() (listed []*fieldValues) {
 	if !w.engine.hasValueListers {
 		return nil
 	}
-	valuesByField := map[string]*fieldValues{}
-	var closedFields []string
+	closedFields := []string{source.CustodianField}
 	for _, bound := range w.sources {
-		if bound != nil {
+		if bound != nil && len(bound.capabilities.ClosedFields) > 0 {
 			closedFields = append(closedFields, bound.capabilities.ClosedFields...)
 		}
 	}
-	for index, bound := range w.sources {
-		if bound == nil || !w.caller.canRead(bound.Name) {
-			continue
-		}
-		for _, field := range w.token.Plan.Sources[index].Schema {
-			if field.Type != query.Keyword || field.Name != source.CustodianField && !slices.Contains(closedFields, field.Name) {
+	slices.Sort(closedFields)
+	for _, name := range slices.Compact(closedFields) {
+		var values *fieldValues
+		for index, bound := range w.sources {
+			schema := w.token.Plan.Sources[index].Schema
+			fieldIndex := slices.IndexFunc(schema, func(field query.Field) bool { return field.Name == name && field.Type == query.Keyword })
+			if fieldIndex < 0 || bound == nil || !w.caller.canRead(bound.Name) {
 				continue
 			}
-			if valuesByField[field.Name] == nil {
-				valuesByField[field.Name] = &fieldValues{field: field}
+			if values == nil {
+				values = &fieldValues{field: schema[fieldIndex], sources: make([]*boundSource, 0, len(w.sources)-index)}
 			}
-			valuesByField[field.Name].sources = append(valuesByField[field.Name].sources, bound)
+			values.sources = append(values.sources, bound)
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(valuesByField)) {
-		values := valuesByField[name]
+		if values == nil {
+			continue
+		}
 		if values.terms = w.token.Plan.Query.BindKeywordTerms(values.field); len(values.terms) > 0 {
 			listed = append(listed, values)
 		}
@@ -89,14 +97,14 @@ func (w *openedWalk) listFieldValues() (listed []*fieldValues) {
 }
 
 func (v *fieldValues) listNotices() (notices []api.SourceFailure) {
-	terms := v.terms
+	terms := slices.Clone(v.terms)
 	// A cached list suffices to know a value, so a correct query waits for no source.
 	for _, maxAge := range []time.Duration{math.MaxInt64, currentValuesAge} {
 		if len(terms) == 0 {
 			return nil
 		}
 		v.loadSets(maxAge)
-		if !v.hasClosedSet() {
+		if len(v.sets) == 0 {
 			return nil
 		}
 		terms = v.selectUnknownTerms(terms)
@@ -109,16 +117,28 @@ func (v *fieldValues) listNotices() (notices []api.SourceFailure) {
 	return notices
 }
 
-func (v *fieldValues) hasClosedSet() bool {
-	return slices.ContainsFunc(v.sets, func(set source.ValueSet) bool { return set.IsClosed })
+// areTermsKnown is peekSets of any age that stops as soon as the lists spell every term, and reports whether they do.
+func (v *fieldValues) areTermsKnown() bool {
+	v.sets = map[int]source.ValueSet{}
+	terms := slices.Clone(v.terms)
+	for set := range v.iterateNewSets(newDoneContext(), math.MaxInt64) {
+		if terms = deleteSpelledTerms(deleteSpelledTerms(terms, set.Names), set.Aliases); len(terms) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func newDoneContext() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
 }
 
 // peekSets sets the lists that are cached and at most maxAge old, and starts to fetch the others.
 func (v *fieldValues) peekSets(maxAge time.Duration) {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	v.sets = make([]source.ValueSet, len(v.sources))
-	v.fillSets(ctx, maxAge)
+	clear(v.sets)
+	v.fillSets(newDoneContext(), maxAge)
 }
 
 // loadSets is peekSets that waits for those fetches, which run side by side.
@@ -128,21 +148,54 @@ func (v *fieldValues) loadSets(maxAge time.Duration) {
 }
 
 func (v *fieldValues) fillSets(ctx context.Context, maxAge time.Duration) {
-	for index, bound := range v.sources {
-		if bound.valueLister != nil && !v.sets[index].IsClosed {
-			v.sets[index] = bound.valueLister.ListValues(ctx, v.field.Name, maxAge)
+	for range v.iterateNewSets(ctx, maxAge) {
+		continue // The iteration stores the sets.
+	}
+}
+
+// iterateNewSets stores and yields the closed sets of the sources that have none yet. Most sources have open custodians, and asking a
+// thousand of them takes longer than a page, so that answer counts for currentValuesAge where a list of any age would do.
+func (v *fieldValues) iterateNewSets(ctx context.Context, maxAge time.Duration) iter.Seq[source.ValueSet] {
+	return func(yield func(source.ValueSet) bool) {
+		now, isCustodian, isFinal := time.Now().UnixNano(), v.field.Name == source.CustodianField, ctx.Err() == nil
+		for index, bound := range v.sources {
+			isKnownOpen := isCustodian && maxAge > currentValuesAge && now-bound.openCustodiansTime.Load() < int64(currentValuesAge)
+			if bound.valueLister == nil || isKnownOpen || v.sets[index].IsClosed {
+				continue
+			}
+			set := bound.valueLister.ListValues(ctx, v.field.Name, maxAge)
+			switch {
+			case set.IsClosed:
+				if isCustodian && bound.openCustodiansTime.Load() != 0 {
+					bound.openCustodiansTime.Store(0)
+				}
+				if v.sets[index] = set; !yield(set) {
+					return
+				}
+			case isCustodian && isFinal:
+				bound.openCustodiansTime.Store(now)
+			}
 		}
 	}
 }
 
-func (v *fieldValues) selectUnknownTerms(terms []query.BoundTerm) []query.BoundTerm {
-	var spellings []string
-	for _, set := range v.sets {
-		spellings = append(append(spellings, set.Names...), set.Aliases...)
-	}
-	terms = slices.DeleteFunc(terms, func(term query.BoundTerm) bool {
+func deleteSpelledTerms(terms []query.BoundTerm, spellings []string) []query.BoundTerm {
+	return slices.DeleteFunc(terms, func(term query.BoundTerm) bool {
 		return slices.ContainsFunc(spellings, func(spelling string) bool { return strings.EqualFold(spelling, term.Text) })
 	})
+}
+
+// listSpellings returns the names and the aliases of all sets, in the order of the sources.
+func (v *fieldValues) listSpellings() (spellings []string) {
+	for _, index := range slices.Sorted(maps.Keys(v.sets)) {
+		spellings = append(append(spellings, v.sets[index].Names...), v.sets[index].Aliases...)
+	}
+	return spellings
+}
+
+func (v *fieldValues) selectUnknownTerms(terms []query.BoundTerm) []query.BoundTerm {
+	spellings := v.listSpellings()
+	terms = deleteSpelledTerms(terms, spellings)
 	if len(terms) == 0 {
 		return nil
 	}
@@ -158,15 +211,14 @@ func (v *fieldValues) selectUnknownTerms(terms []query.BoundTerm) []query.BoundT
 // are unknown may have it, so beside such a source only a value that is near a name is reported.
 func (v *fieldValues) describeUnknownValue(value string, needsHint bool) (_ api.SourceFailure, isReported bool) {
 	var candidates []string
-	for _, set := range v.sets {
-		if needsHint {
-			candidates = append(append(candidates, set.Names...), set.Aliases...)
-		}
+	if needsHint {
+		candidates = v.listSpellings()
 	}
 	nearest, isNear := suggest.FindNearest(value, candidates)
-	index := slices.IndexFunc(v.sets, func(set source.ValueSet) bool {
-		return set.IsClosed && (!isNear || slices.Contains(set.Names, nearest) || slices.Contains(set.Aliases, nearest))
-	})
+	indexes := slices.Sorted(maps.Keys(v.sets))
+	index := indexes[slices.IndexFunc(indexes, func(index int) bool {
+		return !isNear || slices.Contains(v.sets[index].Names, nearest) || slices.Contains(v.sets[index].Aliases, nearest)
+	})]
 	subject := "no source that lists its values"
 	if v.sets[index].AreMailboxes {
 		subject = "no listed mailbox"
@@ -175,7 +227,7 @@ func (v *fieldValues) describeUnknownValue(value string, needsHint bool) (_ api.
 	if isNear {
 		detail += fmt.Sprintf("; did you mean %q?", nearest)
 	}
-	hasOpenSource := slices.ContainsFunc(v.sets, func(set source.ValueSet) bool { return !set.IsClosed })
+	hasOpenSource := len(v.sets) < len(v.sources)
 	notice := api.SourceFailure{Source: v.sources[index].Name, Code: api.SourceUnknownValue, Detail: detail}
 	return notice, isNear || !hasOpenSource
 }

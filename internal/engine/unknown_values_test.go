@@ -47,3 +47,40 @@ func TestListsOfValuesCostAColdNodeNoRoundTrip(t *testing.T) {
 		}
 	})
 }
+
+// countingLister has a fixed ValueSet, and counts the calls for it in callCount.
+type countingLister struct {
+	*testSource
+	set       source.ValueSet
+	callCount *int
+}
+
+func (s *countingLister) ListValues(context.Context, string, time.Duration) source.ValueSet {
+	*s.callCount++
+	return s.set
+}
+
+func TestCorrectValueAsksFewSourcesForTheirLists(t *testing.T) {
+	for name, test := range map[string]struct {
+		set               source.ValueSet
+		expectedCallCount int
+	}{"open": {source.ValueSet{}, 0}, "closed": {source.ValueSet{IsClosed: true, Names: []string{"alice"}}, 1}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var bound []*Source
+				callCount := 0
+				for _, each := range newTestSources(20, 10, func(_ int, created *testSource) {
+					custodian := query.Field{Name: source.CustodianField, Type: query.Keyword}
+					created.capabilities.Schema = append(query.Schema{custodian}, created.capabilities.Schema...)
+				}) {
+					bound = append(bound, newEngineSource(each.name, &countingLister{each, test.set, &callCount}, false))
+				}
+				node := newEngineOf(t, bound, 512<<20)
+				requirePage(t, node, api.SearchRequest{Query: "custodian:alice"})
+				callCount = 0
+				require.Empty(t, requirePage(t, node, api.SearchRequest{Query: "custodian:alice"}).Notices)
+				require.Equal(t, test.expectedCallCount, callCount)
+			})
+		})
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/network"
+	"github.com/fedsearch/fedsearch/internal/transport/stripe"
 )
 
 const (
@@ -24,12 +25,16 @@ const (
 	SiteMediaType = "application/vnd.fedsearch.site"
 	// minCompressedRequestBytes is about a packet. A list of addresses, bound to every field that names people, takes 100 KB.
 	minCompressedRequestBytes = 1200
-	// replicaSilence is the time without a frame after which another replica is asked for the remainder of a reply.
-	replicaSilence = 5 * site.HeartbeatInterval / 2
+	// After minReplicaSilence without a frame or another response of its replica, another one is asked for the remainder of a reply. If
+	// only that reply is silent, or no other replica responds, it gets stalledReplyFactor times as long, in which TCP can repeat a packet.
+	minReplicaSilence  = 7 * site.HeartbeatInterval / 4
+	stalledReplyFactor = 3
 	// silenceCheckCount checks make up a timeout, so that a pause of this process counts as one of them.
 	silenceCheckCount = 8
 	// compressedRowBytes estimates the size of a row in a reply, to choose a connection whose window is open.
 	compressedRowBytes = 200
+	// scanMatchCount estimates the matches of a stream of a scan.
+	scanMatchCount = 5
 )
 
 var siteHeader = http.Header{"Content-Type": {SiteMediaType}, "Accept-Encoding": {"identity"}, "User-Agent": {"fedsearch"}}
@@ -49,8 +54,11 @@ func compressGatewayRequest(header http.Header, body []byte) (http.Header, []byt
 
 // siteReply is a reply whose header has arrived.
 type siteReply struct {
+	call     *siteCall
 	replica  *replica
+	sendTime time.Time
 	response *http.Response
+	frames   site.FrameReader
 	cancel   context.CancelFunc
 	// readCount counts the reads of the body that have returned. isReading is true during one.
 	readCount atomic.Int64
@@ -72,24 +80,41 @@ func (r *siteReply) Read(buffer []byte) (int, error) {
 
 // Execute implements site.Client.
 func (c *siteClient) Execute(ctx context.Context, request *site.Request, yield func(*site.Frame) error) error {
+	c.reserveFailoverConnections(int(c.requestCount.Add(1)))
+	defer c.requestCount.Add(-1)
 	reply, err := c.openReply(ctx, request)
 	if err != nil {
 		return err
 	}
+	return c.readReply(ctx, reply, yield)
+}
+
+// readReply is Execute for a reply that has begun. It leaves a stream open whose source another replica may reach.
+func (c *siteClient) readReply(ctx context.Context, reply *siteReply, yield func(*site.Frame) error) error {
 	defer reply.Release()
 	defer context.AfterFunc(ctx, reply.cancel)()
 	getSilenceError := c.watchSilence(reply)
-	frames := site.FrameReader{Request: request, Body: bufio.NewReader(reply)}
+	defer func() { _ = getSilenceError() }() // This ends the watch.
+	request := reply.call.request
+	reply.frames.Request, reply.frames.Body = request, bufio.NewReader(reply)
+	var withheld error
 	for {
-		frame, err := frames.ReadFrame()
+		frame, err := reply.frames.ReadFrame()
+		if errors.Is(err, io.EOF) {
+			c.recordReply(reply)
+			return withheld
+		}
 		if err != nil {
 			return classifyFrameError(ctx, reply.replica, err, getSilenceError())
+		}
+		if frame.End != nil && len(c.replicas) > 1 && c.recordStreamEnd(reply.replica, request.Streams[frame.StreamIndex].SourceName, frame.End.Failure) {
+			failure := frame.End.Failure.ToError()
+			failure.Transient, frame.End, withheld = true, nil, failure
 		}
 		if frame.Batch == nil && frame.End == nil {
 			continue
 		}
 		if err := yield(frame); err != nil {
-			_ = getSilenceError() // This ends the watch.
 			return err
 		}
 	}
@@ -98,52 +123,85 @@ func (c *siteClient) Execute(ctx context.Context, request *site.Request, yield f
 // classifyFrameError returns the result of Execute for err, which has ended the reply of current.
 func classifyFrameError(ctx context.Context, current *replica, err error, silenceError *source.Error) error {
 	switch {
-	case errors.Is(err, io.EOF):
-		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case errors.Is(err, site.ErrMalformed):
 		return newInvalidError(err.Error())
 	}
-	current.recordFailure()
+	current.markUnresponsive()
 	cut := &source.Error{Code: api.SourceUnreachable, Detail: "the gateway's reply was cut", Transient: true}
 	return cmp.Or(silenceError, cut)
+}
+
+// siteCall is a request with its encoding, and the replica that was asked last.
+type siteCall struct {
+	request *site.Request
+	header  http.Header
+	body    []byte
+	// weight is that of stripe.Request.
+	weight int
+	// isPage is true if all streams have scheduler.ClassPage.
+	isPage, isBulk bool
+	lastReplica    atomic.Pointer[replica]
+}
+
+func newSiteCall(request *site.Request) *siteCall {
+	call := &siteCall{request: request, isPage: true}
+	encodingSlots <- struct{}{}
+	call.header, call.body = compressGatewayRequest(siteHeader, site.AppendRequest(nil, request))
+	<-encodingSlots
+	var rowCount, matchCount, goalCount int64
+	isBackground := false
+	for index := range request.Streams {
+		asked := &request.Streams[index]
+		askedCount := min(asked.Demand.MinRowCount, GatewayPageSize) + int64(len(asked.Locators))
+		if rowCount += askedCount; asked.Class != scheduler.ClassPage {
+			call.isPage, askedCount = false, max(asked.Demand.MinMatchCount, scanMatchCount)
+		}
+		matchCount, goalCount = matchCount+askedCount, max(goalCount, asked.Demand.Goal.MatchCount)
+		isBackground = isBackground || asked.Class == scheduler.ClassBackground
+	}
+	if call.isBulk = rowCount*compressedRowBytes >= network.InitialWindowBytes; !isBackground {
+		call.weight = int(max(matchCount, goalCount, 1))
+	}
+	return call
 }
 
 // openReply sends request until a replica begins its reply.
 func (c *siteClient) openReply(ctx context.Context, request *site.Request) (*siteReply, error) {
 	request.AcceptsCompression = c.acceptsCompression
-	encodingSlots <- struct{}{}
-	header, body := compressGatewayRequest(siteHeader, site.AppendRequest(nil, request))
-	<-encodingSlots
-	call := scheduler.Call{AllowIncomplete: request.AllowIncomplete, HasTimedOut: true, ExpectedBytes: 1}
-	rowCount := int64(0)
+	call := newSiteCall(request)
+	scheduled := scheduler.Call{AllowIncomplete: request.AllowIncomplete, HasTimedOut: true, ExpectedBytes: 1}
 	for index := range request.Streams {
-		call.HasTimedOut = call.HasTimedOut && request.Streams[index].HasTimedOut
-		rowCount += min(request.Streams[index].Demand.MinRowCount, GatewayPageSize)
+		scheduled.HasTimedOut = scheduled.HasTimedOut && request.Streams[index].HasTimedOut
 	}
-	if rowCount*compressedRowBytes >= network.InitialWindowBytes {
-		ctx = network.MarkBulk(ctx)
-	}
-	var last atomic.Pointer[replica]
-	return scheduler.Execute(ctx, c.policy, call, func(ctx context.Context) (*siteReply, error) {
-		selected := c.selectReplica(last.Load()) // A hedge or a retry goes to another replica.
-		last.Store(selected)
-		return c.openAnyReply(ctx, selected, header, body)
+	return scheduler.Execute(ctx, c.policy, scheduled, func(ctx context.Context) (*siteReply, error) {
+		selected := c.selectAttemptReplica(call)
+		c.probeAvoidedReplicas(call, selected)
+		return c.openAnyReply(ctx, call, selected)
 	})
 }
 
-// openReply returns a reply that outlives ctx, the context of an attempt.
-func (r *replica) openReply(ctx context.Context, header http.Header, body []byte) (*siteReply, error) {
+// openReply returns a reply that outlives ctx, the context of an attempt. weight is that of stripe.Request.
+func (r *replica) openReply(ctx context.Context, call *siteCall, weight int) (*siteReply, error) {
 	replyContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
-	response, err := r.post(replyContext, r.siteURL, header, body) //nolint:bodyclose // Release closes it.
+	postWhole := func(ctx context.Context) (*http.Response, error) {
+		if call.isBulk {
+			ctx = network.MarkBulk(ctx)
+		}
+		return r.endpoint.post(ctx, r.siteURL, call.header, call.body)
+	}
+	reply := &siteReply{call: call, replica: r, sendTime: time.Now(), cancel: func() { cancel(nil) }}
+	response, err := r.server.Send(replyContext, &stripe.Request{ //nolint:bodyclose // Release closes it.
+		Header: call.header, Body: call.body, Weight: weight, PostWhole: postWhole, IsInsideWrite: reply.frames.IsInsideBlock,
+	})
+	r.recordResponse(replyContext, err)
 	if err != nil {
 		cancel(nil)
 		return nil, err
 	}
-	reply := &siteReply{replica: r, response: response, cancel: func() { cancel(nil) }}
-	if response.Header.Get("Content-Type") != SiteMediaType {
+	if reply.response = response; response.Header.Get("Content-Type") != SiteMediaType {
 		reply.Release()
 		return nil, newInvalidError("the reply is not that of a gateway; check url")
 	}
@@ -152,8 +210,10 @@ func (r *replica) openReply(ctx context.Context, header http.Header, body []byte
 
 // watchSilence cancels reply if its gateway falls silent. The result ends the watch, and returns that failure or nil.
 func (c *siteClient) watchSilence(reply *siteReply) (stop func() *source.Error) {
+	// Slow start interrupts a reply for a round trip.
+	replicaSilence := max(minReplicaSilence, c.headerDurations.GetEstimate().Median+lateCheckInterval)
 	timeout := max(c.policy.GetTimeout(), replicaSilence)
-	interval := min(timeout/silenceCheckCount, replicaSilence/4)
+	interval := min(timeout/silenceCheckCount, lateCheckInterval)
 	if len(c.replicas) == 1 {
 		interval = timeout / silenceCheckCount
 	}
@@ -169,11 +229,12 @@ func (c *siteClient) watchSilence(reply *siteReply) (stop func() *source.Error) 
 		if readCount != seenCount || !reply.isReading.Load() {
 			silence = 0
 		}
-		switch canSwitch := c.hasOtherReplica(reply.replica); {
+		isFrozen := silence >= replicaSilence && reply.replica.getSilence() >= replicaSilence && c.hasOtherReplica(reply.replica)
+		switch shouldSwitch := isFrozen || len(c.replicas) > 1 && silence >= stalledReplyFactor*replicaSilence; {
 		case isStopped.Load():
-		case silence >= timeout || canSwitch && silence >= replicaSilence:
+		case silence >= timeout || shouldSwitch:
 			detail := "the gateway was silent for " + silence.String()
-			failure.Store(&source.Error{Code: api.SourceTimeout, Detail: detail, Transient: canSwitch})
+			failure.Store(&source.Error{Code: api.SourceTimeout, Detail: detail, Transient: shouldSwitch})
 			reply.cancel()
 		default:
 			timer.Store(schedule(readCount, silence))

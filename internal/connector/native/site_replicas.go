@@ -2,77 +2,185 @@ package native
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/latency"
+	"github.com/fedsearch/fedsearch/internal/base/outlier"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/stripe"
 )
 
-// replicaLateness is how much longer than usual a replica may take to begin its reply, before another is asked too.
-const replicaLateness = 200 * time.Millisecond
+const (
+	// A reply is slow if it takes minSlowness, and a quarter, longer than is usual on another replica.
+	minSlowness = 80 * time.Millisecond
+	// minDurationSampleCount replies show what is usual on a replica.
+	minDurationSampleCount = 4
+	// probeInterval separates the copies of requests that a replica gets while it is avoided.
+	probeInterval = 500 * time.Millisecond
+)
 
-type openResult struct {
-	reply *siteReply
-	err   error
+// replica is one process of a site, or a balancer in front of several.
+type replica struct {
+	*endpoint
+	address, siteURL *url.URL
+	server           *stripe.Server
+
+	// failureTime is that of the last connection failure or silence, and zero if a response has followed, at responseTime. Both are in Unix
+	// nanoseconds.
+	failureTime, responseTime atomic.Int64
+	// score rises with the requests that were slow or failed here, and that another replica serves.
+	score outlier.Score
+	// durations holds those of the whole replies to pages.
+	durations latency.Estimator
+	// failedSources has the name of each source that this replica has failed to reach in its last read of it.
+	failedSources     sync.Map
+	failedSourceCount atomic.Int64
+	// probeTime is when the next probe is due, in Unix nanoseconds.
+	probeTime atomic.Int64
 }
 
-// openAnyReply returns the reply of first, or of another replica if first is late. The scheduler's hedges have a budget, which
-// a frozen replica exhausts at once.
-func (c *siteClient) openAnyReply(ctx context.Context, first *replica, header http.Header, body []byte) (*siteReply, error) {
+func (r *replica) isUnresponsive() bool { return r.failureTime.Load() != 0 }
+
+func (r *replica) markUnresponsive() { r.failureTime.Store(time.Now().UnixNano()) }
+
+// rank orders the replicas for request, which may be nil. A healthy replica has rank 0.
+func (r *replica) rank(request *site.Request) (rank int) {
+	if r.score.IsEjected() {
+		rank++
+	}
+	const unresponsiveRank = 2 * (site.MaxStreamCount + 1)
+	if r.isUnresponsive() {
+		rank += unresponsiveRank
+	}
+	if request == nil || r.failedSourceCount.Load() == 0 {
+		return rank
+	}
+	failedCount := 0
+	for index := range request.Streams {
+		if r.hasFailedToRead(request.Streams[index].SourceName) {
+			failedCount++
+		}
+	}
+	if failedCount == len(request.Streams) { // An unresponsive replica may merely have been late.
+		return rank + 2*unresponsiveRank
+	}
+	return rank + 2*failedCount
+}
+
+// selectReplica returns a random one of the replicas with the least rank for request, which may be nil, or of unresponsive ones
+// the one that has failed first. It returns one of avoided only if there is no other.
+func (c *siteClient) selectReplica(request *site.Request, avoided ...*replica) *replica {
+	start := rand.N(len(c.replicas))
+	selected, leastRank := c.replicas[start], -1
+	for offset := range c.replicas {
+		candidate := c.replicas[(start+offset)%len(c.replicas)]
+		rank := candidate.rank(request)
+		isBetter := leastRank < 0 || rank < leastRank || rank == leastRank && candidate.failureTime.Load() < selected.failureTime.Load()
+		if isBetter && !slices.Contains(avoided, candidate) {
+			selected, leastRank = candidate, rank
+		}
+	}
+	return selected
+}
+
+// hasOtherReplica reports whether a replica besides current is responsive.
+func (c *siteClient) hasOtherReplica(current *replica) bool {
+	return slices.ContainsFunc(c.replicas, func(other *replica) bool { return other != current && !other.isUnresponsive() })
+}
+
+// getSilence returns the time since the last response of r.
+func (r *replica) getSilence() time.Duration { return time.Since(time.Unix(0, r.responseTime.Load())) }
+
+// recordResponse records the result of a request with ctx, whose err is nil if the response has status 200.
+func (r *replica) recordResponse(ctx context.Context, err error) {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	switch {
+	case ctx.Err() != nil && !scheduler.IsExpired(ctx):
+	case isFailure && failure.IsConnectionFailure:
+		r.markUnresponsive()
+	default:
+		r.responseTime.Store(time.Now().UnixNano())
+		r.failureTime.Store(0)
+	}
+}
+
+// post is endpoint.post, and records whether the replica responds.
+func (r *replica) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
+	response, err := r.endpoint.post(ctx, address, header, body)
+	r.recordResponse(ctx, err)
+	return response, err
+}
+
+// recordReply scores the replica of reply, which has ended. It is compared with the fastest other replica, because half of the replies
+// of a site can be slow ones.
+func (c *siteClient) recordReply(reply *siteReply) {
 	if len(c.replicas) == 1 {
-		return first.openReply(ctx, header, body)
+		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan openResult)
-	send := func(target *replica) {
-		startTime := time.Now()
-		reply, err := target.openReply(ctx, header, body)
-		if err == nil {
-			c.recordHeaderDuration(time.Since(startTime))
-		}
-		select {
-		case results <- openResult{reply, err}:
-		case <-ctx.Done():
-			if err == nil {
-				reply.Release()
+	current, duration, penalty := reply.replica, time.Since(reply.sendTime), -1.0
+	if reply.call.isPage { // The duration of any other request depends on how much it scans.
+		current.durations.AddSample(duration)
+		for _, other := range c.replicas {
+			usual := other.durations.GetEstimate()
+			isComparable := other != current && usual.SampleCount >= minDurationSampleCount && other.rank(nil) == 0
+			if isComparable && duration > usual.Median+max(usual.Median/4, 4*usual.Spread, minSlowness) {
+				penalty = 1
 			}
 		}
 	}
-	go send(first)
-	late := time.NewTimer(c.getLateDelay())
-	defer late.Stop()
-	for pendingCount := 1; ; {
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case <-late.C:
-			if !c.hasOtherReplica(first) {
-				late.Reset(replicaLateness)
-				continue
-			}
-			first.recordFailure()
-			pendingCount++
-			go send(c.selectReplica(first))
-		case result := <-results:
-			if pendingCount--; result.err == nil || pendingCount == 0 {
-				return result.reply, result.err
-			}
-		}
-	}
+	current.score.Add(penalty, reply.sendTime)
 }
 
-// getLateDelay returns the time after which a reply that has not begun is late.
-func (c *siteClient) getLateDelay() time.Duration {
-	if usual := time.Duration(c.headerDuration.Load()); usual > 0 {
-		return usual + replicaLateness
-	}
-	return suspicionDuration
+func (r *replica) hasFailedToRead(sourceName string) bool {
+	_, hasFailed := r.failedSources.Load(sourceName)
+	return hasFailed
 }
 
-// recordHeaderDuration updates the moving average. A concurrent update may be lost.
-func (c *siteClient) recordHeaderDuration(duration time.Duration) {
-	const sampleCount = 16
-	if usual := time.Duration(c.headerDuration.Load()); usual > 0 {
-		duration = usual + (duration-usual)/sampleCount
+// recordStreamEnd records whether current has reached a source. It reports whether another replica should read the source now. After
+// a timeout, that would make the page wait for a second one.
+func (c *siteClient) recordStreamEnd(current *replica, sourceName string, failure *site.Failure) (shouldRepeat bool) {
+	isUnreachable := failure != nil && (failure.Code == api.SourceUnreachable || failure.IsAuthenticationFailure)
+	if !isUnreachable && (failure == nil || failure.Code != api.SourceTimeout) {
+		if current.failedSourceCount.Load() > 0 {
+			if _, hadFailed := current.failedSources.LoadAndDelete(sourceName); hadFailed {
+				current.failedSourceCount.Add(-1)
+			}
+		}
+		return false
 	}
-	c.headerDuration.Store(int64(duration))
+	if _, hadFailed := current.failedSources.LoadOrStore(sourceName, nil); !hadFailed {
+		current.failedSourceCount.Add(1)
+	}
+	return isUnreachable && slices.ContainsFunc(c.replicas, func(other *replica) bool {
+		return !other.hasFailedToRead(sourceName) && (!other.isUnresponsive() || other.getSilence() < firstLateDelay)
+	})
+}
+
+// probeAvoidedReplicas sends a copy of call to the replicas that rank behind selected, so that no page waits to learn of a recovery.
+func (c *siteClient) probeAvoidedReplicas(call *siteCall, selected *replica) {
+	selectedRank, timeout := selected.rank(call.request), 2*c.policy.GetTimeout()
+	for _, avoided := range c.replicas {
+		now, probeTime := time.Now(), avoided.probeTime.Load()
+		if avoided.rank(call.request) <= selectedRank || now.UnixNano() < probeTime || !avoided.probeTime.CompareAndSwap(probeTime, now.Add(timeout).UnixNano()) {
+			continue
+		}
+		go func() {
+			defer avoided.probeTime.Store(now.Add(probeInterval).UnixNano())
+			ctx, cancel := context.WithTimeout(c.probeContext, timeout)
+			defer cancel()
+			if reply, err := avoided.openReply(ctx, call, 0); err == nil {
+				_ = c.readReply(ctx, reply, func(*site.Frame) error { return nil }) // It has recorded the outcome.
+			}
+		}()
+	}
 }

@@ -179,8 +179,12 @@ type FrameReader struct {
 	buffers   *blockBuffers
 	remainder []byte
 	// streams is parallel to Request.Streams.
-	streams []streamChecker
+	streams       []streamChecker
+	isInsideBlock bool
 }
+
+// IsInsideBlock reports whether a read of Body is for bytes that the gateway has written together with earlier ones.
+func (r *FrameReader) IsInsideBlock() bool { return r.isInsideBlock }
 
 // ReadFrame returns the next frame, or io.EOF after the last. Its Batch has a Resumer, and has passed streamChecker.
 func (r *FrameReader) ReadFrame() (_ *Frame, err error) {
@@ -222,6 +226,8 @@ func (r *FrameReader) readBlock() (_ []byte, err error) {
 	if length > MaxBlockBytes {
 		return nil, fmt.Errorf("%w: a block has %d bytes, expected at most %d", ErrMalformed, length, MaxBlockBytes)
 	}
+	r.isInsideBlock = true
+	defer func() { r.isInsideBlock = false }()
 	buffers := blockBufferPool.Get().(*blockBuffers)
 	for buffers.encoded = buffers.encoded[:0]; len(buffers.encoded) < length; {
 		start := len(buffers.encoded)

@@ -28,6 +28,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/stripe"
 )
 
 // Gateway is an http.Handler for the configured sources.
@@ -47,6 +48,7 @@ type Gateway struct {
 	gate       *admission.Gate
 	bodyBudget *bodyBudget
 	routes     *http.ServeMux
+	stripes    *stripe.Table
 	isDraining atomic.Bool
 
 	logger   *slog.Logger
@@ -64,7 +66,8 @@ type Opener = func(*config.Source, source.Environment) (source.Connector, error)
 // New reads the credentials and opens the connectors, without any I/O with a source. logOutput receives JSON Lines.
 func New(settings *config.Gateway, open Opener, version string, logOutput io.Writer) (*Gateway, error) {
 	g := &Gateway{
-		open: open, initialFiles: daemon.FileSet{}, registry: daemon.NewRegistry(version),
+		open: open, initialFiles: daemon.FileSet{}, stripes: stripe.NewTable(int(settings.MemoryLimit / memoryPerStripe)),
+		registry:   daemon.NewRegistry(version),
 		bodyBudget: newBodyBudget(int64(settings.MemoryLimit)), failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	g.logger, g.limiter = daemon.NewLogger(logOutput, &g.logLevel), limiter.New(int64(settings.MemoryLimit), g.registry)

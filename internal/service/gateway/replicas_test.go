@@ -62,13 +62,28 @@ func startReplicas(t *testing.T, keys, entry string, listeners ...net.Listener) 
 		t.Cleanup(stop)
 		opened, urls, stops = replica, append(urls, "http://"+listener.Addr().String()), append(stops, stop)
 	}
+	return printEntry(t, opened, urls...), stops
+}
+
+// printEntry returns the entry of the first source of opened.
+func printEntry(t *testing.T, opened *gateway.Gateway, urls ...string) string {
 	var printed strings.Builder
 	require.NoError(t, opened.WriteEngineSources(&printed, urls...))
 	var document struct{ Sources []yaml.Node }
 	require.NoError(t, yaml.Unmarshal([]byte(printed.String()), &document))
 	encoded, err := yaml.Marshal(&document.Sources[0])
 	require.NoError(t, err)
-	return string(encoded) + "warm_connections: 0\n", stops
+	return string(encoded) + "warm_connections: 0\n"
+}
+
+// walkToEnd is readRows for a goroutine other than the test's.
+func walkToEnd(t *testing.T, current *walk) []string {
+	for !current.isAtEnd {
+		if !assert.NoError(t, current.readPage(t.Context())) {
+			break
+		}
+	}
+	return current.rows
 }
 
 func TestReplicasShareTheLimitsOfASource(t *testing.T) {
@@ -95,12 +110,7 @@ func TestReplicasShareTheLimitsOfASource(t *testing.T) {
 			walkConcurrently := func() {
 				var walkers sync.WaitGroup
 				for range 16 {
-					walkers.Go(func() {
-						current := newWalk(node, "*", api.OrderInterleave, 20)
-						for !current.isAtEnd && assert.NoError(t, current.readPage(t.Context())) { //nolint:revive // The condition reads the page.
-						}
-						assert.Equal(t, expected, current.rows)
-					})
+					walkers.Go(func() { assert.Equal(t, expected, walkToEnd(t, newWalk(node, "*", api.OrderInterleave, 20))) })
 				}
 				walkers.Wait()
 			}

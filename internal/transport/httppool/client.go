@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/time/rate"
 
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
@@ -68,6 +69,8 @@ type Options struct {
 	// DialTimeout includes the TLS handshake.
 	DialTimeout time.Duration
 
+	// spareDials, if set, bounds the HTTP/1.1 dials for which no request waits.
+	spareDials *rate.Limiter
 	// requiresHTTP1 is shared by the pools of a client. It is true once the server has answered HTTP_1_1_REQUIRED.
 	requiresHTTP1 *atomic.Bool
 }

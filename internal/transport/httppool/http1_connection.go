@@ -113,6 +113,7 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 			return nil, err
 		}
 		c.isBulk = isBulk
+		traceConnection(ctx, c.socket, !c.prefixTime.IsZero())
 		mayRetry, sendTime := c.mayBeStale && retryCount < maxStaleRetryCount, time.Now()
 		err = c.send(ctx, request, sendTime)
 		if errors.Is(err, errNotQuiet) {

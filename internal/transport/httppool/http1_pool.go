@@ -213,7 +213,8 @@ func (p *http1Pool) shouldDial(demand int) bool {
 		return size <= p.options.WarmConnections || processConnectionCount.Load() < maxProcessConnections
 	}
 	return p.isWarm && size < p.getTargetSize() &&
-		processConnectionCount.Load() < maxProcessWarmConnections && !time.Now().Before(p.redialTime)
+		processConnectionCount.Load() < maxProcessWarmConnections && !time.Now().Before(p.redialTime) &&
+		(p.options.spareDials == nil || p.options.spareDials.Allow())
 }
 
 func (p *http1Pool) addConnection() {

@@ -95,6 +95,7 @@ func (s *http2Stream) send(request *Request) (*http.Response, error) {
 		c.endStream(s, errStreamRefused)
 		return nil, cmp.Or(c.err, errStreamRefused)
 	}
+	traceConnection(s.ctx, c.socket, c.hasAnswered)
 	s.id = c.nextID
 	s.sendWindow = c.streamSendWindow
 	s.sendTime = time.Now()

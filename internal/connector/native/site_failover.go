@@ -1,0 +1,129 @@
+package native
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/outlier"
+)
+
+const (
+	// A reply is late to begin after half of its usual time more, within these bounds.
+	minLateness, maxLateness = 100 * time.Millisecond, 200 * time.Millisecond
+	// firstLateDelay applies until a reply has begun.
+	firstLateDelay    = 2 * time.Second
+	lateCheckInterval = 50 * time.Millisecond
+)
+
+// selectAttemptReplica returns the replica for an attempt of the scheduler. A hedge or a retry goes to another one, if that responds.
+func (c *siteClient) selectAttemptReplica(call *siteCall) *replica {
+	last := call.lastReplica.Load()
+	selected := c.selectReplica(call.request, last)
+	if last != nil && selected.isUnresponsive() && !last.isUnresponsive() {
+		selected = last
+	}
+	call.lastReplica.Store(selected)
+	return selected
+}
+
+type openResult struct {
+	replica *replica
+	reply   *siteReply
+	err     error
+}
+
+// openAnyReply returns the reply of first, or of another replica if first fails or has fallen silent. The scheduler's hedges and retries
+// have budgets, which the requests in flight at one replica exhaust at once.
+func (c *siteClient) openAnyReply(ctx context.Context, call *siteCall, first *replica) (*siteReply, error) {
+	if len(c.replicas) == 1 {
+		return first.openReply(ctx, call, call.weight)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startTime, results := time.Now(), make(chan openResult)
+	delay, lateness := c.getLateDelay()
+	late := time.NewTimer(delay)
+	defer late.Stop()
+	var asked []*replica
+	var failed openResult
+	pendingCount := 0
+	send := func(target *replica) {
+		asked, pendingCount = append(asked, target), pendingCount+1
+		late.Reset(delay)
+		go c.sendAttempt(ctx, call, target, results)
+	}
+	for send(first); pendingCount > 0; {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-late.C:
+			// A replica that answers other requests has not frozen, and the scheduler may hedge.
+			latest := asked[len(asked)-1]
+			if late.Reset(lateCheckInterval); latest.getSilence() < lateness || latest == failed.replica {
+				continue
+			}
+			latest.markUnresponsive()
+			// After all others, the one that has failed gets a second request. A hedge of the scheduler would have changed lastReplica.
+			if next := cmp.Or(c.selectUnasked(call, asked), failed.replica); next != nil && call.lastReplica.CompareAndSwap(latest, next) {
+				send(next)
+			}
+		case result := <-results:
+			if result.err == nil {
+				if failed.replica != nil && failed.replica != result.replica {
+					failed.replica.score.Add(outlier.EjectionScore/2, startTime)
+				}
+				return result.reply, nil
+			}
+			failed, pendingCount = cmp.Or(failed, result), pendingCount-1
+			if next := c.selectUnasked(call, asked); next != nil {
+				call.lastReplica.Store(next)
+				send(next)
+			}
+		}
+	}
+	return nil, failed.err
+}
+
+// selectUnasked returns nil if all replicas were asked.
+func (c *siteClient) selectUnasked(call *siteCall, asked []*replica) *replica {
+	if selected := c.selectReplica(call.request, asked...); !slices.Contains(asked, selected) {
+		return selected
+	}
+	return nil
+}
+
+func (c *siteClient) sendAttempt(ctx context.Context, call *siteCall, target *replica, results chan<- openResult) {
+	reply, err := target.openReply(ctx, call, call.weight)
+	if err == nil {
+		c.headerDurations.AddSample(time.Since(reply.sendTime))
+	}
+	select {
+	case results <- openResult{replica: target, reply: reply, err: err}:
+	case <-ctx.Done():
+		if err == nil {
+			reply.Release()
+		}
+	}
+}
+
+// getLateDelay returns the time after which a reply that has not begun is late, and by how much that exceeds the usual time.
+func (c *siteClient) getLateDelay() (delay, lateness time.Duration) {
+	usual := c.headerDurations.GetEstimate()
+	if usual.SampleCount == 0 {
+		return firstLateDelay, maxLateness
+	}
+	lateness = max(min(usual.Median/2, maxLateness), minLateness, 4*usual.Spread)
+	return usual.Median + lateness, lateness
+}
+
+// reserveFailoverConnections keeps on each replica the connections for its part of requestCount after another has failed. A request that
+// waited for a handshake there would be late too.
+func (c *siteClient) reserveFailoverConnections(requestCount int) {
+	if otherCount := len(c.replicas) - 1; otherCount > 0 {
+		for _, current := range c.replicas {
+			current.client.ExpectDemand((requestCount + otherCount - 1) / otherCount)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package httppool
+
+import (
+	"context"
+	"net"
+	"net/http/httptrace"
+	"runtime"
+
+	"golang.org/x/time/rate"
+)
+
+// spareDialsPerProcessor, in each second, take about a tenth of a processor with TLS. When a process is short of CPU, its requests last
+// longer and so its pools grow, and unbounded handshakes would take the remaining CPU.
+const spareDialsPerProcessor = 100
+
+var processSpareDials = rate.NewLimiter(rate.Limit(spareDialsPerProcessor*runtime.GOMAXPROCS(0)), spareDialsPerProcessor*runtime.GOMAXPROCS(0))
+
+// NewHTTP1Client returns a further client for the origin of c, in which each request has a connection of its own. It keeps only the
+// connections that its demand needs. All such clients share a budget for the dials ahead of demand.
+func (c *Client) NewHTTP1Client() *Client {
+	options := c.http1.options
+	options.UnencryptedHTTP2, options.WarmConnections, options.spareDials = false, 0, processSpareDials
+	created := New(options)
+	created.http1.options.requiresHTTP1.Store(true)
+	return created
+}
+
+// ExpectDemand makes an HTTP/1.1 pool that is kept warm grow as if requestCount requests were in flight, and returns the number of
+// its open connections. HTTP/2 needs no connection for each request.
+func (c *Client) ExpectDemand(requestCount int) (openCount int) {
+	if c.isHTTP2.Load() {
+		return 0
+	}
+	p := c.http1
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.peakDemand = max(p.peakDemand, min(requestCount, p.sizeLimit))
+	p.startDials()
+	return p.openCount
+}
+
+// traceConnection calls the httptrace.ClientTrace.GotConn of ctx, which is the only hook that this package supports.
+func traceConnection(ctx context.Context, socket net.Conn, isReused bool) {
+	if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.GotConn != nil {
+		trace.GotConn(httptrace.GotConnInfo{Conn: socket, Reused: isReused})
+	}
+}

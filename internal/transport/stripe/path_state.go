@@ -1,0 +1,190 @@
+package stripe
+
+import (
+	"net"
+	"time"
+)
+
+const (
+	// On a link with a round trip below minRoundTrip, a retransmission cannot be told from a busy process.
+	minRoundTrip = 20 * time.Millisecond
+	// minLossDelay is the least delay that is taken for a retransmission.
+	minLossDelay = 50 * time.Millisecond
+	// roundTripDrift is the inverse of the rate at which the estimate of the round trip rises without a shorter sample.
+	roundTripDrift = 1000
+	isolationCount = 4
+	// A link is busy if its replies are at most maxBusyInterval apart. It must then show two losses within confirmationReplyCount replies.
+	maxBusyInterval, confirmationReplyCount = 100 * time.Millisecond, 500
+
+	// A loss starts a trial of trialReplyCount replies in stripes. Each late stripe adds replyCountPerLoss, up to maxReplyCount.
+	// At 0.3% loss, one reply in 15 to 30 has a late stripe.
+	trialReplyCount, replyCountPerLoss, maxReplyCount = 150, 300, 1500
+
+	// Each reply in stripes earns replacementRatio of a new connection. Unbounded replacements ended in storms of handshakes.
+	replacementRatio, replacementBurst = 0.25, 8
+
+	// Stripes make a congested link worse. They are suspended after congestedPeriodCount periods in a row, in each of which more than a
+	// quarter of their replies began late. A period lasts at least minPeriod, and has at least minPeriodReplyCount replies.
+	congestedPeriodCount, minPeriodReplyCount = 3, 8
+	minPeriod                                 = 500 * time.Millisecond
+	// A suspension is four times as long as the previous one if that has ended within suspensionMemory.
+	minSuspension, maxSuspension, suspensionMemory = 5 * time.Second, 10 * time.Minute, time.Minute
+
+	// After a reply has waited for slow start, large ones are divided for at least this time and this many replies. The next such wait then
+	// shows that it is still needed.
+	slowStartDuration, slowStartReplyCount = 10 * time.Minute, 1000
+)
+
+// pathState decides from the timing of replies whether a link needs stripes. The kernel's counters would miss all that is behind a proxy.
+type pathState struct {
+	// roundTrip is the least recent time to the header of a reply, as of roundTripTime.
+	roundTrip     time.Duration
+	roundTripTime time.Time
+	// unconfirmedCount is positive for confirmationReplyCount whole replies after one that has shown a loss.
+	unconfirmedCount int
+
+	// parityReplyCount replies are still to have parity. Large ones are divided while dividedReplyCount is positive, and until divisionEndTime.
+	parityReplyCount, dividedReplyCount int
+	divisionEndTime                     time.Time
+	spentReplacements                   float64
+
+	periodEndTime                                     time.Time
+	periodReplyCount, periodLateCount, congestedCount int
+	suspension                                        time.Duration
+	suspensionEndTime                                 time.Time
+}
+
+// wholeOutcome is the timing of a reply without stripes.
+type wholeOutcome struct {
+	socket net.Conn
+	// headerDelay is the time to the header, or to the failure of a request that is not answered.
+	headerDelay time.Duration
+	// longestPause is the longest wait within a write of the server. longestDelay also counts the time by which a write was overdue.
+	longestPause, longestDelay time.Duration
+	byteCount                  int
+	isAnswered                 bool
+	// isReused is false if headerDelay may include the handshake of a proxy.
+	isReused bool
+}
+
+// getNeeds reports whether replies need parity, and whether they need stripes if they are large.
+func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
+	if now.Before(s.suspensionEndTime) {
+		return false, false
+	}
+	return s.parityReplyCount > 0, s.parityReplyCount > 0 || s.dividedReplyCount > 0 || now.Before(s.divisionEndTime)
+}
+
+// getFlushDelay returns what a reply can wait for further writes without a noticeable cost.
+func (s *pathState) getFlushDelay() time.Duration { return min(s.roundTrip/10, maxFlushDelay) }
+
+// getLossDelay returns a delay that every retransmission exceeds.
+func (s *pathState) getLossDelay() time.Duration { return max(s.roundTrip*2/3, minLossDelay) }
+
+func (s *pathState) addRoundTrip(sample time.Duration, now time.Time) {
+	if !s.roundTripTime.IsZero() {
+		sample = min(sample, s.roundTrip+now.Sub(s.roundTripTime)/roundTripDrift)
+	}
+	s.roundTrip, s.roundTripTime = sample, now
+}
+
+// recordWholeReply takes the filter of the reply's server, since the replies of another would hide the stall of a process.
+func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilter, now time.Time) {
+	if outcome.isAnswered {
+		s.addRoundTrip(outcome.headerDelay, now)
+	}
+	if s.roundTrip < minRoundTrip {
+		return
+	}
+	// A full window stops a write until the first acknowledgment has returned.
+	if outcome.byteCount > maxWholeBytes && outcome.longestPause > s.roundTrip/2 {
+		s.dividedReplyCount, s.divisionEndTime = slowStartReplyCount, now.Add(slowStartDuration)
+	}
+	isLate := outcome.headerDelay > s.roundTrip+s.getLossDelay() || outcome.byteCount <= maxWholeBytes && outcome.longestDelay > s.getLossDelay()
+	if !outcome.isReused || !isLate && !outcome.isAnswered {
+		return
+	}
+	s.unconfirmedCount = max(s.unconfirmedCount-1, 0)
+	if !filter.addReply(isLate, outcome.socket, now) {
+		return
+	}
+	// A trial takes many connections on a busy link, where the next loss soon follows.
+	if s.unconfirmedCount > 0 || now.Sub(filter.lateTime) > isolationCount*maxBusyInterval {
+		s.parityReplyCount = max(s.parityReplyCount, trialReplyCount)
+	}
+	s.unconfirmedCount = confirmationReplyCount
+}
+
+// isolationFilter finds the late replies of one server that isolationCount prompt ones precede and follow. A stalled process or a full
+// queue delays all replies.
+type isolationFilter struct {
+	// promptCount counts the replies since the last late one. lateSocket has carried that one, and is nil unless it was isolated.
+	promptCount int
+	lateSocket  net.Conn
+	lateTime    time.Time
+}
+
+// addReply reports whether the reply has shown that the last late one was isolated.
+func (f *isolationFilter) addReply(isLate bool, socket net.Conn, now time.Time) bool {
+	switch {
+	case !isLate:
+		f.promptCount++
+		return f.promptCount == isolationCount && f.lateSocket != nil
+	case f.promptCount >= isolationCount:
+		f.promptCount, f.lateSocket, f.lateTime = 0, socket, now
+	case socket != f.lateSocket: // One loss delays all streams of an HTTP/2 connection.
+		f.promptCount, f.lateSocket = 0, nil
+	}
+	return false
+}
+
+// countStripedReply is called before a reply is requested in stripes.
+func (s *pathState) countStripedReply() {
+	s.parityReplyCount, s.dividedReplyCount = max(s.parityReplyCount-1, 0), max(s.dividedReplyCount-1, 0)
+	s.spentReplacements = max(s.spentReplacements-replacementRatio, 0)
+}
+
+func (s *pathState) withdrawReplacement() bool {
+	if s.spentReplacements > replacementBurst-1 {
+		return false
+	}
+	s.spentReplacements++
+	return true
+}
+
+// recordStripedHeader records the time until a reply in stripes has begun, or has failed.
+func (s *pathState) recordStripedHeader(delay time.Duration, isAnswered bool, now time.Time) {
+	if isAnswered {
+		s.addRoundTrip(delay, now)
+	}
+	if s.periodReplyCount++; delay > s.roundTrip+max(s.roundTrip/4, minLossDelay) {
+		s.periodLateCount++
+	}
+	if s.periodReplyCount < minPeriodReplyCount || now.Before(s.periodEndTime) {
+		return
+	}
+	if s.congestedCount++; 4*s.periodLateCount <= s.periodReplyCount {
+		s.congestedCount = 0
+	}
+	s.periodEndTime, s.periodReplyCount, s.periodLateCount = now.Add(minPeriod), 0, 0
+	if s.congestedCount >= congestedPeriodCount {
+		s.suspend(now)
+	}
+}
+
+func (s *pathState) recordLateStripe() {
+	s.parityReplyCount = min(s.parityReplyCount+replyCountPerLoss, maxReplyCount)
+}
+
+func (s *pathState) suspend(now time.Time) {
+	s.parityReplyCount, s.congestedCount = 0, 0
+	switch {
+	case now.Before(s.suspensionEndTime):
+		return
+	case now.Sub(s.suspensionEndTime) < suspensionMemory:
+		s.suspension = min(4*s.suspension, maxSuspension)
+	default:
+		s.suspension = minSuspension
+	}
+	s.suspensionEndTime = now.Add(s.suspension)
+}

@@ -1,0 +1,112 @@
+package stripe
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const testRoundTrip = 200 * time.Millisecond
+
+func TestOnlyAnIsolatedDelayIsTakenForALoss(t *testing.T) {
+	sharedSocket := &net.TCPConn{}
+	for _, test := range []struct {
+		// Each letter is a reply: prompt, late, late on a shared connection, late on a new one, with a gap, cancelled late, or in slow start.
+		// A comma is a prompt reply that comes at once after the previous one.
+		replies                   string
+		roundTrip                 time.Duration
+		needsParity, needsStripes bool
+	}{
+		{".........", testRoundTrip, false, false},
+		{"....L....", testRoundTrip, true, true},
+		{"....G....", testRoundTrip, true, true},
+		{"....C....", testRoundTrip, true, true},
+		{"....SS.S....", testRoundTrip, true, true},
+		{"....LL.L....", testRoundTrip, false, false},
+		{",,,,L,,,,", testRoundTrip, false, false},
+		{",,,,L,,,,,,L,,,,", testRoundTrip, true, true},
+		{"....N....", testRoundTrip, false, false},
+		{"....L....", time.Millisecond, false, false},
+		{"W", testRoundTrip, false, true},
+		{"W", time.Millisecond, false, false},
+	} {
+		var state pathState
+		var filter isolationFilter
+		now := time.Now()
+		for _, letter := range test.replies {
+			outcome := wholeOutcome{socket: &net.TCPConn{}, headerDelay: test.roundTrip, isAnswered: letter != 'C', isReused: letter != 'N'}
+			switch letter {
+			case 'S':
+				outcome.socket, outcome.headerDelay = sharedSocket, 2*testRoundTrip
+			case 'L', 'N', 'C':
+				outcome.headerDelay = 2 * testRoundTrip
+			case 'G':
+				outcome.longestDelay = test.roundTrip
+			case 'W':
+				outcome.byteCount, outcome.longestPause = 30_000, test.roundTrip
+			}
+			if letter != ',' {
+				now = now.Add(time.Second)
+			}
+			state.recordWholeReply(outcome, &filter, now)
+		}
+		needsParity, needsStripes := state.getNeeds(now)
+		assert.Equal(t, []bool{test.needsParity, test.needsStripes}, []bool{needsParity, needsStripes}, "%+v", test)
+	}
+}
+
+func TestParityEndsWithTheLosses(t *testing.T) {
+	var state pathState
+	for range 100 {
+		state.recordLateStripe()
+	}
+	for range maxReplyCount {
+		state.countStripedReply()
+	}
+	_, needsStripes := state.getNeeds(time.Now())
+	assert.False(t, needsStripes)
+}
+
+func TestReplacementsHaveABudget(t *testing.T) {
+	var state pathState
+	replacementCount := 0
+	for range 1000 {
+		state.countStripedReply()
+		for state.withdrawReplacement() {
+			replacementCount++
+		}
+	}
+	assert.InDelta(t, 1000*replacementRatio+replacementBurst, replacementCount, 1)
+}
+
+func TestCongestionSuspendsStripesButOneStallDoesNot(t *testing.T) {
+	var state pathState
+	now := time.Now()
+	recordReplies := func(count int, interval, delay time.Duration) (needsStripes bool) {
+		state.recordLateStripe()
+		for range count {
+			now = now.Add(interval)
+			state.recordStripedHeader(delay, true, now)
+		}
+		_, needsStripes = state.getNeeds(now)
+		return needsStripes
+	}
+	assert.True(t, recordReplies(200, 10*time.Millisecond, testRoundTrip))
+	assert.True(t, recordReplies(200, 0, 3*testRoundTrip))
+	assert.True(t, recordReplies(200, 10*time.Millisecond, testRoundTrip))
+	assert.False(t, recordReplies(200, 10*time.Millisecond, 2*testRoundTrip))
+	now = now.Add(minSuspension)
+	assert.False(t, recordReplies(200, 10*time.Millisecond, 2*testRoundTrip))
+	assert.Equal(t, 4*minSuspension, state.suspension)
+}
+
+func TestClientsShareTheConnectionsOfAServer(t *testing.T) {
+	table := NewTable(3)
+	var counts []int
+	for _, clientID := range []string{"a", "a", "b", "c", "d", "a"} {
+		counts = append(counts, table.recordProbe(clientID))
+	}
+	assert.Equal(t, []int{3, 3, 1, 1, 0, 1}, counts)
+}

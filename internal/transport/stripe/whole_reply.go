@@ -1,0 +1,71 @@
+package stripe
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+)
+
+// wholeReply measures a reply without stripes.
+type wholeReply struct {
+	wholeOutcome
+	server  *Server
+	content io.ReadCloser
+	request *Request
+	// neededCount is its part of that of server.
+	neededCount int
+	hasEOF      bool
+}
+
+func (s *Server) sendWhole(ctx context.Context, request *Request, neededCount int) (*http.Response, error) {
+	var connection usedConnection
+	response, err := request.PostWhole(connection.trace(ctx))
+	reply := &wholeReply{server: s, request: request, neededCount: neededCount}
+	reply.wholeOutcome = wholeOutcome{
+		socket: connection.socket, isReused: connection.isReused, headerDelay: time.Since(connection.sendTime), isAnswered: err == nil,
+	}
+	if err != nil { // The request may have lost to its hedge, after a loss.
+		reply.recordOutcome()
+		return nil, err
+	}
+	reply.content, response.Body = response.Body, reply
+	return response, nil
+}
+
+func (r *wholeReply) Read(buffer []byte) (length int, err error) {
+	startTime := time.Now()
+	length, err = r.content.Read(buffer)
+	wait := time.Since(startTime)
+	if !r.request.IsInsideWrite() {
+		wait -= r.server.link.maxWriteInterval
+	} else {
+		r.longestPause = max(r.longestPause, wait)
+	}
+	r.longestDelay = max(r.longestDelay, wait)
+	r.byteCount += length
+	r.hasEOF = errors.Is(err, io.EOF)
+	return length, err
+}
+
+func (r *wholeReply) Close() error {
+	r.recordOutcome()
+	return r.content.Close()
+}
+
+func (r *wholeReply) recordOutcome() {
+	if r.request.Weight == 0 {
+		return
+	}
+	l := r.server.link
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	r.server.neededCount -= r.neededCount
+	if r.hasEOF {
+		l.size.addSample(r.request.Weight, r.byteCount, 1)
+	}
+	if r.socket != nil {
+		l.path.recordWholeReply(r.wholeOutcome, &r.server.isolation, time.Now())
+	}
+}

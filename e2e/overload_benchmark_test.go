@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -37,12 +38,16 @@ const (
 var overloadKinds = []struct {
 	name, group string
 	walkCount   int
+	// protocol is empty for plain HTTP without sign-in.
+	protocol string
 }{
-	{"pushed", pushedGroup, 250},
-	{"newest", pushedGroup + ", order: newest", 40},
-	{"first", `mode: first_pages, queries: {"custodian:$custodian": 1}`, 36},
-	{"scan", `start_page: 10, queries: {"text:zebra": 1}`, 10},
-	{"mix", `start_page: 10, queries: {"custodian:$custodian": 49, "text:zebra": 1}`, 150},
+	{"pushed", pushedGroup, 250, ""},
+	{"tls_http1", pushedGroup, 250, "http/1.1"},
+	{"tls_http2", pushedGroup, 250, "h2"},
+	{"newest", pushedGroup + ", order: newest", 40, ""},
+	{"first", `mode: first_pages, queries: {"custodian:$custodian": 1}`, 36, ""},
+	{"scan", `start_page: 10, queries: {"text:zebra": 1}`, 10, ""},
+	{"mix", `start_page: 10, queries: {"custodian:$custodian": 49, "text:zebra": 1}`, 150, ""},
 }
 
 // BenchmarkOverload finds the peak of one node in a closed loop, and then offers multiples of it in an open loop. Every
@@ -51,7 +56,7 @@ func BenchmarkOverload(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	for _, kind := range overloadKinds {
 		b.Run(kind.name, func(b *testing.B) {
-			run := startOverloadRun(b, kind.group)
+			run := startOverloadRun(b, kind.group, kind.protocol)
 			walkCount := kind.walkCount * *overloadCoreCount
 			peak := max(run.measurePeak(walkCount), run.measurePeak(walkCount*8/5))
 			b.ReportMetric(peak, "peak")
@@ -70,19 +75,30 @@ type overloadRun struct {
 	*testing.B
 	target *workload.Target
 	group  string
+	// transport is that of the first caller, or nil for the default, and lightTransport that of the second.
+	transport, lightTransport http.RoundTripper
 }
 
-func startOverloadRun(b *testing.B, group string) *overloadRun {
+func startOverloadRun(b *testing.B, group, protocol string) *overloadRun {
 	spec, err := workload.ParseSpec([]byte(
 		"{federation: {defaults: {field_pushdown: {text: none}}}, groups: [{walks: 1, " + group + "}]}"))
 	require.NoError(b, err)
 	sources, err := spec.Federation.Resolve()
 	require.NoError(b, err)
 	options := cluster.Options{Federation: sources, Binary: binaryPath, EngineBinary: *overloadBinary}
-	target, err := workload.StartTarget(b.Context(), options, workload.EngineSpec{Count: 1, Cores: *overloadCoreCount})
+	engines := workload.EngineSpec{Count: 1, Cores: *overloadCoreCount}
+	if protocol != "" {
+		engines.Count = 0
+	}
+	target, err := workload.StartTarget(b.Context(), options, engines)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, target.Cluster.Close()) })
-	return &overloadRun{B: b, target: target, group: group}
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	run := &overloadRun{B: b, target: target, group: group, lightTransport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 100}}
+	if protocol != "" {
+		run.startSecureNode(protocol == "h2")
+	}
+	return run
 }
 
 func (r *overloadRun) formatGroup(name string, rate float64, rateDuration time.Duration) string {
@@ -101,9 +117,7 @@ func (r *overloadRun) measureOverload(factor, peak float64) {
 	startLightCaller := func(message string) {
 		if strings.HasPrefix(message, "warming up") {
 			tasks.Go(func() (err error) {
-				dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-				transport := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 100}
-				light, err = r.runSpec(overloadWarmUp, lightGroup, workload.Options{Transport: transport})
+				light, err = r.runSpec(overloadWarmUp, lightGroup, workload.Options{Transport: r.lightTransport})
 				return err
 			})
 		}
@@ -129,6 +143,7 @@ func (r *overloadRun) runSpec(warmUp time.Duration, groups string, options workl
 	if err != nil {
 		return nil, err
 	}
+	options.Transport = cmp.Or(options.Transport, r.transport)
 	result, err := workload.Run(r.Context(), spec, r.target, options)
 	if err == nil && result.ViolationCount > 0 {
 		err = fmt.Errorf("%d wrong pages: %v", result.ViolationCount, result.Violations)

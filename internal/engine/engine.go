@@ -48,6 +48,8 @@ type Caller struct {
 	ID string
 	// CanRead is nil for a caller that may read every source.
 	CanRead func(sourceName string) bool
+	// PlanObserver may be nil.
+	PlanObserver prefetch.PlanObserver
 	// endedSources names the sources that an export had read to their end before the caller lost their grants. They count as retired.
 	endedSources []string
 }

@@ -57,7 +57,7 @@ func (w *openedWalk) start(ctx context.Context, options merge.Options) (*walkRun
 func (w *openedWalk) openStreams(ctx context.Context, options merge.Options) (*prefetch.Prefetcher, iterator.BatchReader) {
 	prefetcher := prefetch.New(ctx, prefetch.Options{
 		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), OpenSource: w.openSource, SourceNames: w.sourceNames,
-		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0,
+		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0, PlanObserver: w.caller.PlanObserver,
 	})
 	return prefetcher, &profiledReader{BatchReader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}
 }

@@ -23,10 +23,13 @@ type Footprint struct {
 }
 
 // cost is what reading some rows takes.
-type cost struct{ rowCount, matchCount, heldBytes int64 }
+type cost struct{ requestCount, rowCount, matchCount, heldBytes int64 }
 
 func (c cost) add(other cost) cost {
-	return cost{rowCount: c.rowCount + other.rowCount, matchCount: c.matchCount + other.matchCount, heldBytes: c.heldBytes + other.heldBytes}
+	return cost{
+		requestCount: c.requestCount + other.requestCount, rowCount: c.rowCount + other.rowCount,
+		matchCount: c.matchCount + other.matchCount, heldBytes: c.heldBytes + other.heldBytes,
+	}
 }
 
 func (c cost) isScan() bool {

@@ -45,6 +45,13 @@ type Options struct {
 	AllowIncomplete bool
 	// IsExport puts the walk in the export class and lets it read further ahead.
 	IsExport bool
+	// PlanObserver may be nil. It is not called for an export.
+	PlanObserver PlanObserver
+}
+
+// PlanObserver learns how many requests and rows the first demands of a page are expected to take, before they are sent.
+type PlanObserver interface {
+	ObservePlan(requestCount int, rowCount int64)
 }
 
 // Prefetcher implements iterator.BatchReader. Its methods are called from one goroutine.
@@ -179,6 +186,9 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	if err != nil {
 		return nil, err
 	}
+	if p.options.PlanObserver != nil && !p.options.IsExport {
+		p.options.PlanObserver.ObservePlan(int(total.requestCount), total.rowCount)
+	}
 	p.lease = lease
 	p.usage = limiter.NewUsage(lease, limiter.PageOverheadBytes)
 	for _, current := range p.demanded {
@@ -198,7 +208,9 @@ func (p *Prefetcher) estimateFirstDemands() (total cost, filterBytes int64, unme
 			unmeasured = append(unmeasured, current.RowSize)
 		}
 		for _, demand := range current.demands {
-			total = total.add(current.estimateCost(current.Definition.EstimateRows(demand.MinRowCount)))
+			rowCount := current.Definition.EstimateRows(demand.MinRowCount)
+			total = total.add(current.estimateCost(rowCount))
+			total.requestCount += 1 + (rowCount-1)/int64(max(current.Definition.Capabilities.MaxPageSize, 1))
 		}
 		filterBytes += current.Definition.EstimateFilterBytes()
 		p.slowestLatency = max(p.slowestLatency, current.Policy.GetLatency())

@@ -99,7 +99,7 @@ func (c *controller) recordSample(measured sample, now time.Time) (lag time.Dura
 		usedCores := float64(measured.cpuTime-c.intervalCPUTime) / float64(elapsed)
 		updateAverage(&c.busyCores, usedCores, elapsed, utilizationWindow)
 		updateAverage(&c.meanBusyCores, usedCores, elapsed, capacityWindow)
-		updateAverage(&c.meanStartedRate, float64(c.startedCost)/float64(elapsed), elapsed, capacityWindow)
+		updateAverage(&c.meanStartedRate, float64(max(c.startedCost, 0))/float64(elapsed), elapsed, capacityWindow)
 		c.adjustRate(max(usedCores, c.busyCores))
 		c.startInterval(measured, now)
 	}

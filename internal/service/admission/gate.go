@@ -133,6 +133,17 @@ func (g *Gate) RecordCost(callerID string, cost time.Duration) {
 	g.queue.recordCost(callerID, cost, time.Now())
 }
 
+// ChargePlan replaces what an admitted request of callerID was charged by cost, once its plan is known. A scan among cheap pages then
+// delays the next starts at once, and not by its lag a round trip later.
+func (g *Gate) ChargePlan(callerID string, cost time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	owner := g.queue.getAccount(callerID, time.Now())
+	excess := cost - g.queue.estimateCost(owner)
+	g.controller.charge(excess)
+	owner.usage = max(owner.usage+excess.Seconds(), 0)
+}
+
 // PauseStream delays an export or a count while requests wait, because its work would otherwise displace them.
 func (g *Gate) PauseStream(ctx context.Context) {
 	for range streamPause / shedWait {

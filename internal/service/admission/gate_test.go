@@ -92,6 +92,16 @@ type loadResult struct {
 	refusalCount int
 }
 
+func (r *loadResult) record(err error, latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err != nil {
+		r.refusalCount++
+	} else {
+		r.latencies = append(r.latencies, latency)
+	}
+}
+
 func (r *loadResult) getP99() time.Duration {
 	slices.Sort(r.latencies)
 	return r.latencies[len(r.latencies)*99/100]
@@ -104,13 +114,7 @@ func (n *simulatedNode) offerLoad(callerID string, cost time.Duration, rate floa
 		n.tasks.Go(func() {
 			startTime := time.Now()
 			err := n.servePage(callerID, cost)
-			result.mutex.Lock()
-			defer result.mutex.Unlock()
-			if err != nil {
-				result.refusalCount++
-			} else {
-				result.latencies = append(result.latencies, time.Since(startTime))
-			}
+			result.record(err, time.Since(startTime))
 		})
 		time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
 	}
@@ -211,5 +215,52 @@ func TestStreamPausesOnlyWhileRequestsWaitAndCancellationEndsTheWait(t *testing.
 		assert.Equal(t, streamPause, measurePause())
 		cancel()
 		assert.Zero(t, measurePause())
+	})
+}
+
+// offerMix is offerLoad for one caller of whose pages 1 in 50 is a scan, with the replies of sources 80 to 300 ms away.
+func (n *simulatedNode) offerMix(rate float64, duration time.Duration) *loadResult {
+	result, random := new(loadResult), rand.New(rand.NewPCG(1, 2))
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); {
+		delays, cost := make([]time.Duration, 4), pageCost
+		if random.IntN(50) == 0 {
+			delays, cost = make([]time.Duration, 40), scanCost
+		}
+		for index := range delays {
+			delays[index] = time.Duration(80+random.IntN(221)) * time.Millisecond
+		}
+		n.tasks.Go(func() {
+			startTime := time.Now()
+			err := n.gate.Admit(context.Background(), "a")
+			if err == nil {
+				n.gate.ChargePlan("a", cost)
+				var replies sync.WaitGroup
+				for _, delay := range delays {
+					replies.Go(func() {
+						time.Sleep(delay)
+						n.runWork(cost / time.Duration(len(delays)))
+					})
+				}
+				replies.Wait()
+				n.gate.RecordCost("a", cost)
+			}
+			result.record(err, time.Since(startTime))
+		})
+		time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+	}
+	return result
+}
+
+func TestScansAmongTheCheapPagesOfOneCallerCostNoThroughput(t *testing.T) {
+	const peak = float64(50*time.Second) / float64(49*pageCost+scanCost)
+	runSimulation(t, func(t *testing.T, n *simulatedNode) {
+		normal := n.offerMix(0.75*peak, 15*time.Second)
+		n.offerMix(3*peak, 3*time.Second)
+		overload := n.offerMix(3*peak, 10*time.Second)
+		n.tasks.Wait()
+		t.Log(normal.refusalCount, normal.getP99(), float64(len(overload.latencies))/peak/10, overload.getP99())
+		assert.Less(t, normal.refusalCount, len(normal.latencies)/100)
+		assert.Greater(t, float64(len(overload.latencies)), 0.85*peak*10)
+		assert.Less(t, overload.getP99(), 450*time.Millisecond)
 	})
 }

@@ -82,12 +82,16 @@ func (q *queue) recordCost(callerID string, cost time.Duration, now time.Time) {
 	q.allCallers.recordCost(cost)
 }
 
+func (q *queue) estimateCost(owner *account) time.Duration {
+	if owner.costCount == 0 {
+		return q.allCallers.estimatedCost
+	}
+	return owner.estimatedCost
+}
+
 func (q *queue) push(callerID string, now time.Time) *waiter {
 	owner := q.getAccount(callerID, now)
-	pending := &waiter{account: owner, cost: owner.estimatedCost, arrivalTime: now}
-	if owner.costCount == 0 {
-		pending.cost = q.allCallers.estimatedCost
-	}
+	pending := &waiter{account: owner, cost: q.estimateCost(owner), arrivalTime: now}
 	pending.entry = q.waiters.Push(callerID, pending)
 	q.cost += pending.cost
 	owner.queuedCost += pending.cost

@@ -14,6 +14,7 @@ import (
 // Gate is the part of *admission.Gate that the handlers call.
 type Gate interface {
 	Admit(ctx context.Context, callerID string) error
+	ChargePlan(callerID string, cost time.Duration)
 	RecordCost(callerID string, cost time.Duration)
 	PauseStream(ctx context.Context)
 }
@@ -52,6 +53,14 @@ func (x *exchange) serveAdmitted() error {
 		gate.RecordCost(x.identity.ID, admission.EstimateCost(x.sourceRequestCount, countRowsRead(x.profile)))
 	}
 	return err
+}
+
+// ObservePlan implements prefetch.PlanObserver. A page that is merged twice is charged once.
+func (x *exchange) ObservePlan(requestCount int, rowCount int64) {
+	if gate := x.backend.Gate; gate != nil && !x.hasChargedPlan {
+		x.hasChargedPlan = true
+		gate.ChargePlan(x.identity.ID, admission.EstimateCost(requestCount, rowCount))
+	}
 }
 
 func countRowsRead(described *api.Profile) (rowCount int64) {

@@ -22,6 +22,7 @@ type fakeGate struct {
 
 func (g *fakeGate) Admit(context.Context, string) error     { return g.err }
 func (g *fakeGate) RecordCost(_ string, cost time.Duration) { g.costs = append(g.costs, cost) }
+func (*fakeGate) ChargePlan(string, time.Duration)          {}
 func (g *fakeGate) PauseStream(context.Context)             { g.pauseCount++ }
 
 func TestSaturatedNodeRefusesWithoutReadingTheBodyAndStaysReady(t *testing.T) {

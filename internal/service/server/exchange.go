@@ -49,6 +49,7 @@ type exchange struct {
 	problem            *api.Problem
 	rowCount           int
 	sourceRequestCount int
+	hasChargedPlan     bool
 	// profile is nil until a search has returned.
 	profile *api.Profile
 }
@@ -87,7 +88,7 @@ func (x *exchange) authenticate() error {
 }
 
 func (x *exchange) getCaller() engine.Caller {
-	return engine.Caller{ID: x.identity.ID, CanRead: x.identity.CanRead}
+	return engine.Caller{ID: x.identity.ID, CanRead: x.identity.CanRead, PlanObserver: x}
 }
 
 func newRetryableProblem(detail string) *api.Problem {

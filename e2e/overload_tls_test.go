@@ -20,7 +20,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/service/auth/authtest"
 	"github.com/fedsearch/fedsearch/internal/sim/balancer"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
-	"github.com/fedsearch/fedsearch/internal/sim/workload/apiclient"
 )
 
 // signedInUserCount users share the load of the first caller.
@@ -71,7 +70,7 @@ func (r *overloadRun) startSecureNode(usesHTTP2 bool) {
 	r.Cleanup(func() { _ = node.Wait() }) // The end of the context has killed it.
 
 	newTransport := func(name string, userCount int) http.RoundTripper {
-		created := &bearerTransport{Transport: apiclient.NewTransport().(*http.Transport)}
+		created := &bearerTransport{Transport: &http.Transport{MaxIdleConnsPerHost: overloadWalkCount, DisableCompression: true}}
 		created.TLSClientConfig = holder.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 		created.ForceAttemptHTTP2 = usesHTTP2
 		for index := range userCount {

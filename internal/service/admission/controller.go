@@ -6,8 +6,8 @@ const (
 	controlInterval = 50 * time.Millisecond
 	// The rate falls after a controlInterval in which the lag never was below standingLag.
 	standingLag = 10 * time.Millisecond
-	// Above maxLag, requests start only at the minimum rate. Most of a page's work follows a round trip after its
-	// start, so the rate alone would react too late.
+	// Above maxLag, starts slow down at once, in proportion to the lag. Most of a page's work follows a round trip after its
+	// start, so the rate alone would react too late, and a full stop would leave the CPU idle then.
 	maxLag = 30 * time.Millisecond
 
 	// Each such interval lowers the rate by decreaseStep, and keeps it within these multiples of the estimated capacity.
@@ -70,8 +70,8 @@ func (c *controller) getMinRate() float64 { return minRateShare * max(c.busyCore
 func (c *controller) hasCredit(now time.Time) bool {
 	rate := c.rate
 	// A sample that is overdue counts before it arrives.
-	if c.getLag(max(c.lastSample.delay, now.Sub(c.lastSampleTime)-probeInterval)) > maxLag {
-		rate = c.getMinRate()
+	if lag := c.getLag(max(c.lastSample.delay, now.Sub(c.lastSampleTime)-probeInterval)); lag > maxLag {
+		rate = max(min(rate, c.meanStartedRate)*float64(maxLag)/float64(lag), c.getMinRate())
 	}
 	c.credit = min(c.credit+rate*now.Sub(c.creditTime).Seconds(), rate*burstDuration.Seconds())
 	c.creditTime = now

@@ -258,7 +258,6 @@ func TestScansAmongTheCheapPagesOfOneCallerCostNoThroughput(t *testing.T) {
 		n.offerMix(3*peak, 3*time.Second)
 		overload := n.offerMix(3*peak, 10*time.Second)
 		n.tasks.Wait()
-		t.Log(normal.refusalCount, normal.getP99(), float64(len(overload.latencies))/peak/10, overload.getP99())
 		assert.Less(t, normal.refusalCount, len(normal.latencies)/100)
 		assert.Greater(t, float64(len(overload.latencies)), 0.85*peak*10)
 		assert.Less(t, overload.getP99(), 450*time.Millisecond)

@@ -20,8 +20,11 @@ import (
 
 func (e *environment) startFedsearchOnOpenSearch(b *testing.B) product {
 	keysFormat := "type: opensearch, url: 'http://%s', index: %s, id_field: id"
-	if e.sourceCount > baseSourceCount {
+	switch {
+	case e.sourceCount > baseSourceCount:
 		keysFormat += ", limits: {max_concurrency: 32}" // The links have two file descriptors for each connection.
+	case e.isUneven:
+		keysFormat += ", limits: {max_concurrency: 300}" // Every page needs the largest sources, for which the default is 128.
 	}
 	return e.startFedsearch(b, e.openSearch.Instance, keysFormat)
 }

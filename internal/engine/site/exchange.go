@@ -42,9 +42,10 @@ type exchange struct {
 
 type openStream struct {
 	// reader is nil once the stream has ended.
-	reader   *Reader
-	hasBatch bool
-	span     profile.Span
+	reader     *Reader
+	batchCount int
+	replayed   replayedStream
+	span       profile.Span
 	// work is zero until the gateway has ended the stream.
 	work profile.Totals
 }
@@ -86,7 +87,15 @@ func (x *exchange) execute(ctx context.Context, member *Member) (err error) {
 		x.request.Streams = append(x.request.Streams, open.reader.buildStream(filters.add(options.Definition)))
 	}
 	x.request.Filters, x.sendTime = filters.filters, time.Now()
-	if err := member.Client.Execute(ctx, &x.request, x.acceptFrame); err != nil {
+	if err = x.send(ctx, member.Client); x.needsReplay(ctx, err) {
+		x.prepareReplay()
+		err = x.send(ctx, member.Client)
+	}
+	return err
+}
+
+func (x *exchange) send(ctx context.Context, client Client) error {
+	if err := client.Execute(ctx, &x.request, x.acceptFrame); err != nil {
 		return err
 	}
 	return &source.Error{Code: api.SourceInvalidResponse, Detail: "the gateway's reply ends before its stream", Transient: true}
@@ -102,11 +111,13 @@ func (x *exchange) acceptFrame(frame *Frame) error {
 		open.work = frame.End.Work
 	}
 	var err error
-	if frame.Batch != nil {
-		if !open.hasBatch {
+	if open.replayed.skipCount > 0 {
+		err = open.replayed.skipBatch(frame, &open.reader.start)
+	} else if frame.Batch != nil {
+		if open.batchCount == 0 {
 			open.reader.reportOutcome(time.Since(x.sendTime), frame.Batch.RowCount > 0, nil)
 		}
-		open.hasBatch = true
+		open.batchCount++
 		err = open.reader.acceptBatch(frame)
 	}
 	switch {
@@ -116,7 +127,7 @@ func (x *exchange) acceptFrame(frame *Frame) error {
 		return nil
 	case frame.End.Failure != nil:
 		err = frame.End.Failure.ToError()
-	case !open.hasBatch: // The reader would ask again without end.
+	case open.batchCount == 0: // The reader would ask again without end.
 		err = source.Errorf(api.SourceInvalidResponse, "the gateway ended a stream without a batch")
 	}
 	x.finishStream(context.Background(), frame.StreamIndex, err)

@@ -1,0 +1,83 @@
+package gateway_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/sim/federation"
+)
+
+// cutNextReply makes the next reply of remote end after the first half of its frames.
+func cutNextReply(t *testing.T, remote *testSite) (isCut *atomic.Bool) {
+	isCut = &atomic.Bool{}
+	remote.intercept.Store(new(func(_ int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if isCut.Swap(true) {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		body := peekBody(request)
+		frames := readFrames(t, string(body), bytes.NewReader(serveSiteRequest(request.Context(), next, body)))
+		var block site.BlockWriter
+		for _, frame := range frames[:(len(frames)+1)/2] {
+			block.AddFrame(frame)
+		}
+		writer.Header().Set("Content-Type", "application/vnd.fedsearch.site")
+		_, _ = writer.Write(block.TakeBlock(false))
+	}))
+	return isCut
+}
+
+func TestCutReplyChangesNoToken(t *testing.T) {
+	t.Parallel()
+	var entries []string
+	for seed, settings := range []federation.Settings{
+		{"max_page_size": 20}, {"cursor_style": "offset", "tie_rows": 30, "max_page_size": 30}, {"pushdown": "none", "ordered_by_id": true},
+	} {
+		settings["seed"] = seed
+		_, entry := serveSimulator(t, settings)
+		entries = append(entries, entry)
+	}
+	remote := startSite(t, 2, entries...)
+	node := newEngine(t, remote.entries...)
+	for _, order := range allOrders {
+		request := api.SearchRequest{Query: "heron", Order: order, PageSize: new(20)}
+		for pageIndex := range 3 {
+			expected := fetchPage(t, node, request)
+			isCut := cutNextReply(t, remote)
+			actual := fetchPage(t, node, request)
+			require.True(t, isCut.Load())
+			assert.Equal(t, listIDs(expected), listIDs(actual), "%s, page %d", order, pageIndex)
+			expectedInfo, _ := json.Marshal(expected.PageInfo)
+			actualInfo, _ := json.Marshal(actual.PageInfo)
+			assert.True(t, bytes.Equal(expectedInfo, actualInfo), "%s, page %d: the tokens or the counts differ", order, pageIndex)
+			request = api.SearchRequest{PageToken: expected.NextPageToken}
+		}
+	}
+}
+
+func TestCutReplyOfASourceThatChangesLosesAndRepeatsNoRow(t *testing.T) {
+	t.Parallel()
+	const deletedCount = ticketsPerTime
+	before := buildTickets(0)
+	var expected []string
+	for _, kept := range before[deletedCount:] {
+		expected = append(expected, "a/"+kept.ID)
+	}
+	for requestCount := range int64(12) {
+		remote := startSite(t, 2, serveTickets(t, before, before[deletedCount:], requestCount)+"\nnull_keys: none")
+		node := newEngine(t, remote.entries...)
+		cutNextReply(t, remote)
+		actual := newWalk(node, "*", api.OrderOldest, ticketCount).readRows(t, math.MaxInt)
+		assert.Equal(t, expected, actual[slices.Index(actual, expected[0]):], "changed after %d requests", requestCount)
+	}
+}

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/base/simd"
 )
 
 // MaxDepth is the greatest number of nested objects and arrays, the row itself included.
@@ -47,6 +49,8 @@ type Record struct {
 
 	// unescaped backs the names and the ID that contain escapes.
 	unescaped []byte
+	// nameLengths holds the length of each name in the previous row, id included, which the next one is likely to repeat.
+	nameLengths [32]uint8
 }
 
 // Parse validates the object at the start of data, after optional white space, and returns the index that follows
@@ -86,10 +90,15 @@ func (r *Record) scanMembers(data []byte, index int) int {
 	if index < len(data) && data[index] == '}' {
 		return index + 1
 	}
-	for {
+	for ordinal := uint(0); ; ordinal++ {
 		var name []byte
 		// The first case is the second without escapes or white space, which is what nearly all sources send.
-		end := skipPlainName(data, index+1)
+		expectedLength := &r.nameLengths[ordinal%uint(len(r.nameLengths))]
+		end := index + 1 + int(*expectedLength)
+		if !isPlainName(data, index+1, *expectedLength) {
+			end = skipPlainName(data, index+1)
+			*expectedLength = uint8(min(end-index-1, maxPredictedNameLength))
+		}
 		valueStart := end + len(`":`)
 		if valueStart < len(data) && data[index] == '"' && string(data[end:valueStart]) == `":` {
 			name = data[index+1 : end]
@@ -101,7 +110,18 @@ func (r *Record) scanMembers(data []byte, index int) int {
 			}
 			name = r.unescape(data[index+1 : end-1])
 		}
-		valueEnd := scanValue(data, valueStart, 1)
+		// Most values are strings whose end the first search finds.
+		var valueEnd int
+		if valueStart < len(data) && data[valueStart] == '"' {
+			valueEnd = simd.SkipText(data, valueStart+1)
+			if valueEnd < len(data) && data[valueEnd] == '"' {
+				valueEnd++
+			} else {
+				valueEnd = scanStringFrom(data, valueEnd)
+			}
+		} else {
+			valueEnd = scanValue(data, valueStart, 1)
+		}
 		if valueEnd < 0 {
 			return valueEnd
 		}

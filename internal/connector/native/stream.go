@@ -104,6 +104,13 @@ func (s *jsonStream) accept(expected byte) (bool, error) {
 }
 
 func (s *jsonStream) seekToken() error {
+	if len(s.unread) > 0 && s.unread[0] > ' ' {
+		return nil
+	}
+	return s.skipToToken()
+}
+
+func (s *jsonStream) skipToToken() error {
 	hasToken, err := s.skipSpace()
 	if err == nil && !hasToken {
 		return s.getEndError()
@@ -123,10 +130,11 @@ func (s *jsonStream) expect(expected byte, detail string) error {
 // readList calls readElement for each element of an array, or each member of an object, up to closing.
 func (s *jsonStream) readList(closing byte, readElement func() error) error {
 	for isFirst := true; ; isFirst = false {
-		if isClosed, err := s.accept(closing); isClosed || err != nil {
+		if !isFirst && len(s.unread) > 0 && s.unread[0] == ',' { // This is nearly always what follows a row.
+			s.unread = s.unread[1:]
+		} else if isClosed, err := s.accept(closing); isClosed || err != nil {
 			return err
-		}
-		if !isFirst {
+		} else if !isFirst {
 			if err := s.expect(',', malformedDetail); err != nil {
 				return err
 			}

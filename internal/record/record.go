@@ -49,8 +49,6 @@ type Record struct {
 
 	// unescaped backs the names and the ID that contain escapes.
 	unescaped []byte
-	// nameLengths holds the length of each name in the previous row, id included, which the next one is likely to repeat.
-	nameLengths [32]uint8
 }
 
 // Parse validates the object at the start of data, after optional white space, and returns the index that follows
@@ -90,15 +88,10 @@ func (r *Record) scanMembers(data []byte, index int) int {
 	if index < len(data) && data[index] == '}' {
 		return index + 1
 	}
-	for ordinal := uint(0); ; ordinal++ {
+	for {
 		var name []byte
 		// The first case is the second without escapes or white space, which is what nearly all sources send.
-		expectedLength := &r.nameLengths[ordinal%uint(len(r.nameLengths))]
-		end := index + 1 + int(*expectedLength)
-		if !isPlainName(data, index+1, *expectedLength) {
-			end = skipPlainName(data, index+1)
-			*expectedLength = uint8(min(end-index-1, maxPredictedNameLength))
-		}
+		end := skipPlainName(data, index+1)
 		valueStart := end + len(`":`)
 		if valueStart < len(data) && data[index] == '"' && string(data[end:valueStart]) == `":` {
 			name = data[index+1 : end]

@@ -1,10 +1,6 @@
 package record
 
-import (
-	"encoding/binary"
-
-	"github.com/fedsearch/fedsearch/internal/base/simd"
-)
+import "github.com/fedsearch/fedsearch/internal/base/simd"
 
 // Each scan function takes the index at which a token starts. It returns the index that follows the token, or one
 // of these negative values, so that the hot path carries no error interface.
@@ -172,28 +168,6 @@ func skipPlainName(data []byte, index int) int {
 		index++
 	}
 	return index
-}
-
-// maxPredictedNameLength leaves isPlainName one of its 16 bytes for the closing quote.
-const maxPredictedNameLength = 15
-
-// isPlainName is true only if skipPlainName returns index+length. Unlike a search, it puts no load on the dependency chain of a row.
-func isPlainName(data []byte, index int, length uint8) bool {
-	if index+16 > len(data) {
-		return false
-	}
-	name := (*[16]byte)(data[index:])
-	// A shift by 64 or more gives zero, so the masks cover the first length bytes.
-	bitCount := 8 * uint(length%16)
-	low := markNameEnds(binary.LittleEndian.Uint64(name[:])) & (1<<bitCount - 1)
-	high := markNameEnds(binary.LittleEndian.Uint64(name[8:])) &^ (^uint64(0) << (max(bitCount, 64) - 64))
-	return low|high == 0 && name[length%16] == '"'
-}
-
-// markNameEnds sets the high bit of each byte of chunk at which skipPlainName stops, and maybe of bytes after the first such one.
-func markNameEnds(chunk uint64) uint64 {
-	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
-	return ((chunk - ('"'+1)*lowBits) | ((chunk ^ '\\'*lowBits) - lowBits)) &^ chunk & highBits
 }
 
 // scanName scans a member's name and the colon after it. It also returns the index after the name's closing quote.

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -33,6 +34,8 @@ const (
 
 	reservationStep = 64 << 10
 	maxChunkBytes   = 8 << 10
+	// maxExpectedTextBytes bounds what is allocated ahead for the id and the cursor of each remaining row.
+	maxExpectedTextBytes = 64
 )
 
 // oversizedError aborts a reply whose rows are legitimate but too large to take at once.
@@ -48,9 +51,8 @@ type collector struct {
 	reply      Reply
 	format     source.StreamFormat
 	chunk      []byte
-	// text holds the id and the cursor of each row, each of which ends at an element of textEnds.
-	text     []byte
-	textEnds []int32
+	// text backs the ids and the cursors of the latest rows.
+	text strings.Builder
 
 	maxRetainedBytes, retainedBytes, overlapBytes, scannedBytes, reservedBytes int
 	// bufferedBytes is what the connector has reserved for itself.
@@ -81,9 +83,6 @@ func (d *Definition) collectReply(ctx context.Context, account Account, read *it
 	}
 	if err = c.fetchRows(ctx); err == nil {
 		err = c.reserve()
-	}
-	if err == nil {
-		err = c.splitText()
 	}
 	if err != nil {
 		account.Release(c.reservedBytes)
@@ -132,7 +131,9 @@ func (c *collector) addRow(row *source.Row) error {
 	c.scannedBytes += row.GetByteCount()
 	needsMatch := c.definition.needsMatches(c.read)
 	isMatch := needsMatch && !row.Excluded && (row.IsMatch || c.matcher == nil || c.matcher.Match(&row.Record))
-	c.addScannedRow(row, isMatch)
+	if err := c.addScannedRow(row, isMatch); err != nil {
+		return err
+	}
 	if isFull { // A smaller limit would not shorten a fixed page, so its remaining rows are read again later.
 		return c.reserveStep()
 	}
@@ -190,17 +191,12 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	if c.matcher != nil {
 		c.matcher.MarkUnreadable(&row.Record)
 	}
-	added.Fields, added.Locator = c.copyFields(row), string(row.Locator)
-	if !c.sharesIDs() {
+	added.ID, added.Fields, added.Locator = reply.Rows[index].ID, c.copyFields(row), string(row.Locator)
+	if c.matcher != nil || c.prefixesIDs() { // A rare match must not keep the ids of all rows alive.
 		added.ID = string(row.ID)
 	}
 	reply.Matches = append(reply.Matches, added)
 	return nil
-}
-
-// sharesIDs reports whether the matches take their ids from the scanned rows. A rare match must not keep the ids of all rows alive.
-func (c *collector) sharesIDs() bool {
-	return c.matcher == nil && !c.definition.OmitsContent && !c.prefixesIDs()
 }
 
 // prefixesIDs reports whether a keyword precedes each iterator.ScannedRow.ID.
@@ -223,32 +219,43 @@ func (c *collector) copyFields(row *source.Row) []byte {
 }
 
 // allocate is called at the first row, so that a waiting request holds nothing.
-func (c *collector) allocate(first *source.Row) {
+func (c *collector) allocate() {
 	limit := c.read.Limit
 	c.reply.Rows = make([]iterator.ScannedRow, 0, limit)
 	if c.matcher == nil && !c.read.OmitsMatches {
 		c.reply.Matches = make([]iterator.Match, 0, limit)
 	}
-	c.text = make([]byte, 0, limit*min(len(first.ID)+len(first.Cursor)+1, 64))
-	c.textEnds = make([]int32, 0, 2*limit)
 }
 
-func (c *collector) addScannedRow(row *source.Row, isMatch bool) {
+// copyText returns text in memory that it shares with that of the following rows, whose bytes are estimated at rowBytes each.
+func (c *collector) copyText(text []byte, rowBytes int) string {
+	if c.text.Cap()-c.text.Len() < len(text) {
+		c.text.Reset()
+		c.text.Grow(len(text) + (c.read.Limit-len(c.reply.Rows))*min(rowBytes+1, maxExpectedTextBytes))
+	}
+	start := c.text.Len()
+	c.text.Write(text)
+	return c.text.String()[start:]
+}
+
+func (c *collector) addScannedRow(row *source.Row, isMatch bool) error {
 	definition, reply := c.definition, &c.reply
 	if reply.Rows == nil {
-		c.allocate(row)
+		c.allocate()
 	}
-	start := len(c.text)
+	id, textBytes := row.ID, len(row.ID)+len(row.Cursor)
 	if c.prefixesIDs() {
-		c.text = append(append(c.text, record.FormatValue(row.GetValue(definition.Ordering.Field))...), 0)
+		id = slices.Concat([]byte(record.FormatValue(row.GetValue(definition.Ordering.Field))), []byte{0}, id)
+		textBytes += len(id) - len(row.ID)
 	}
-	c.text = append(c.text, row.ID...)
-	scanned, idEnd := iterator.ScannedRow{Hash: xxh3.Hash(c.text[start:]), MayRepeat: row.MayRepeat}, len(c.text)
-	if definition.HasStableCursors() {
-		c.text = append(c.text, row.Cursor...)
+	scanned := iterator.ScannedRow{ID: c.copyText(id, textBytes), Hash: xxh3.Hash(id), MayRepeat: row.MayRepeat}
+	if definition.HasStableCursors() && len(row.Cursor) > 0 {
+		scanned.Cursor = c.copyText(row.Cursor, textBytes)
+		if err := definition.checkCursorSize(scanned.Cursor); err != nil {
+			return err
+		}
 	}
-	c.textEnds = append(c.textEnds, int32(idEnd), int32(len(c.text)))
-	reply.byteCount += RowOverheadBytes + len(c.text) - start
+	reply.byteCount += RowOverheadBytes + len(scanned.ID) + len(scanned.Cursor)
 	scanned.Key, scanned.IsKeyUnreadable = definition.readKey(&row.Record)
 	if definition.Class == iterator.ClassUnordered {
 		content := row.GetValue(source.TimeField) // A row that does not match may arrive without its other members.
@@ -258,28 +265,6 @@ func (c *collector) addScannedRow(row *source.Row, isMatch bool) {
 		scanned.ContentHash = uint16(xxh3.Hash(content)) | 1
 	}
 	reply.Rows = append(reply.Rows, scanned)
-}
-
-// splitText gives the rows their ids and cursors, which share one allocation.
-func (c *collector) splitText() error {
-	text, start := string(c.text), int32(0)
-	for index := range c.reply.Rows {
-		row, idEnd, end := &c.reply.Rows[index], c.textEnds[2*index], c.textEnds[2*index+1]
-		row.ID, row.Cursor, start = text[start:idEnd], text[idEnd:end], end
-		if row.Cursor == "" {
-			continue
-		}
-		if err := c.definition.checkCursorSize(row.Cursor); err != nil {
-			return err
-		}
-	}
-	if c.sharesIDs() {
-		for index := range c.reply.Matches {
-			match := &c.reply.Matches[index]
-			match.ID = c.reply.Rows[match.Index].ID
-		}
-	}
-	c.text, c.textEnds = nil, nil
 	return nil
 }
 

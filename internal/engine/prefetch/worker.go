@@ -26,6 +26,7 @@ var errShed = errors.New("speculation was shed")
 type batchSource interface {
 	CountMissingRows(demand iterator.Demand) int64
 	EstimateNextRows(demand iterator.Demand) int64
+	Poll(ctx context.Context, demand iterator.Demand) (*iterator.Batch, error)
 }
 
 // worker runs the stream of one source. It has no goroutine: the one that completes a request continues the stream.
@@ -35,9 +36,8 @@ type worker struct {
 	ctx   context.Context //nolint:containedctx // A worker lives for one request, and continues on several goroutines.
 	index int
 	Source
-	// stream is remote if the source is behind a gateway, and otherwise local.
 	stream batchSource
-	local  *stream.Poller
+	// remote is stream if the source is behind a gateway, and otherwise nil.
 	remote *site.Reader
 	// needed is closed when the merge first waits for this source.
 	needed chan struct{}
@@ -96,12 +96,12 @@ func (w *worker) openStream() {
 	case w.failure != nil:
 	case site.FindMember(w.Definition.Connector) != nil:
 		w.remote = prefetcher.dispatcher.NewReader(site.ReaderOptions{
-			Definition: w.Definition, Start: w.Start, Account: w, Policy: w.Policy, HasTimedOut: w.HasTimedOut, Profile: profile.FromContext(w.ctx),
+			Definition: w.Definition, Start: w.Start, Account: w, Waker: w,
+			Policy: w.Policy, HasTimedOut: w.HasTimedOut, Profile: profile.FromContext(w.ctx),
 		})
 		w.stream = w.remote
 	default:
-		w.local, w.failure = stream.NewPoller(w.Definition, w, w, w.Start)
-		w.stream = w.local
+		w.stream, w.failure = stream.NewPoller(w.Definition, w, w, w.Start)
 	}
 }
 
@@ -110,9 +110,7 @@ func (w *worker) startDirectly() {
 	w.prefetcher.mutex.Lock()
 	hasStep := w.claimStep()
 	w.prefetcher.mutex.Unlock()
-	if hasStep && w.remote != nil {
-		go w.run()
-	} else if hasStep {
+	if hasStep {
 		w.run()
 	}
 }
@@ -199,7 +197,7 @@ func (w *worker) selectClass(step cost) scheduler.Class {
 
 func (w *worker) isNeeded() bool { return w.isWaitedFor && len(w.batches) == 0 }
 
-// run takes steps until one lacks a reply, or none is left. Only for a source behind a gateway does it wait.
+// run takes steps until one lacks a reply, or none is left.
 func (w *worker) run() {
 	for {
 		batch, err := w.readBatch()
@@ -241,11 +239,7 @@ func (w *worker) finishStep(batch *iterator.Batch, err error) (hasStep bool) {
 
 func (w *worker) readBatch() (batch *iterator.Batch, err error) {
 	defer stream.RecoverPanic(&err)
-	if w.remote != nil {
-		batch, err = w.remote.Next(w.ctx, w.stepDemand)
-	} else {
-		batch, err = w.local.Poll(w.ctx, w.stepDemand)
-	}
+	batch, err = w.stream.Poll(w.ctx, w.stepDemand)
 	if batch != nil {
 		profile.FromContext(w.ctx).AddRows(batch.RowCount)
 		w.RowSize.addBatch(batch)

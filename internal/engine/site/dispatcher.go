@@ -28,11 +28,30 @@ type Dispatcher struct {
 
 	mutex   sync.Mutex
 	pending []*Reader
+	// polled lists the readers with a Waker.
+	polled []*Reader
 }
 
 // NewDispatcher returns a Dispatcher whose requests end with ctx.
 func NewDispatcher(ctx context.Context, options Options) *Dispatcher {
 	return &Dispatcher{options: options, ctx: ctx}
+}
+
+// wakeAtEnd signals reader once the context is done, since it may then wait for a flush that never comes.
+func (d *Dispatcher) wakeAtEnd(reader *Reader) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.polled = append(d.polled, reader); len(d.polled) > 1 {
+		return
+	}
+	context.AfterFunc(d.ctx, func() {
+		d.mutex.Lock()
+		readers := d.polled
+		d.mutex.Unlock()
+		for _, each := range readers {
+			each.signal()
+		}
+	})
 }
 
 // addPending requires the mutex.

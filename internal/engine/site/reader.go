@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -38,6 +39,8 @@ type ReaderOptions struct {
 	Definition *stream.Definition
 	Start      iterator.Start
 	Account    Account
+	// Waker is set for a reader that is used by Poll instead of Next.
+	Waker stream.Waker
 	// Profile, if set, records each request.
 	Profile *profile.Source
 	// Policy, if set, receives the latency of each request.
@@ -69,7 +72,9 @@ type Reader struct {
 	options    ReaderOptions
 	member     *Member
 	dispatcher *Dispatcher
-	updated    chan struct{}
+	// updated is nil with a Waker. isAwaited is true while that is owed a call.
+	updated   chan struct{}
+	isAwaited atomic.Bool
 
 	// Dispatcher.mutex guards the remaining fields.
 	state   readerState
@@ -99,7 +104,13 @@ func (d *Dispatcher) NewReader(options ReaderOptions) *Reader {
 }
 
 func (d *Dispatcher) newMemberReader(member *Member, options ReaderOptions) *Reader {
-	return &Reader{options: options, member: member, dispatcher: d, updated: make(chan struct{}, 1), start: options.Start}
+	created := &Reader{options: options, member: member, dispatcher: d, start: options.Start}
+	if options.Waker == nil {
+		created.updated = make(chan struct{}, 1)
+	} else {
+		d.wakeAtEnd(created)
+	}
+	return created
 }
 
 // CountMissingRows returns how many more rows demand asks for. It is positive for as long as a request has more to deliver.
@@ -154,25 +165,34 @@ func (r *Reader) ListAcceptedFormats() []source.StreamFormat {
 // Next returns the next batch, whose ByteCount the caller releases. A *source.Error is final. After any other error the call
 // can be repeated. Unless the Dispatcher flushes by itself, Next sends nothing: Prepare and a flush precede it.
 func (r *Reader) Next(ctx context.Context, demand iterator.Demand) (*iterator.Batch, error) {
-	mutex := &r.dispatcher.mutex
-	mutex.Lock()
-	defer mutex.Unlock()
-	for len(r.batches) == 0 && r.err == nil {
+	for {
+		if batch, err := r.Poll(ctx, demand); !errors.Is(err, stream.ErrPending) {
+			return batch, err
+		}
+		select {
+		case <-r.updated:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Poll is Next that returns stream.ErrPending instead of waiting. With a Waker, ctx must end with that of the Dispatcher.
+func (r *Reader) Poll(ctx context.Context, demand iterator.Demand) (*iterator.Batch, error) {
+	r.dispatcher.mutex.Lock()
+	defer r.dispatcher.mutex.Unlock()
+	if len(r.batches) == 0 && r.err == nil {
 		if r.state == stateIdle && r.dispatcher.options.Linger > 0 {
 			r.enqueue(demand)
 		}
 		if r.state == stateIdle {
 			return nil, nil //nolint:nilnil // BatchSource defines this result.
 		}
-		mutex.Unlock()
-		select {
-		case <-r.updated:
-		case <-ctx.Done():
-		}
-		mutex.Lock()
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+		r.isAwaited.Store(true)
+		return nil, stream.ErrPending
 	}
 	if len(r.batches) == 0 {
 		err := r.err
@@ -227,6 +247,9 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 	if err := r.options.Account.Reserve(batch.ByteCount); err != nil {
 		return err
 	}
+	if frame.End == nil { // Otherwise the reader wakes once it can also see the end.
+		defer r.signal()
+	}
 	r.dispatcher.mutex.Lock()
 	defer r.dispatcher.mutex.Unlock()
 	if batch.LowerBound.Compare(r.progress.LowerBound) < 0 { // Each request starts a new iterator.
@@ -245,9 +268,6 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 	}
 	r.progress.AddBatch(batch)
 	r.batches, r.hitCount = append(r.batches, batch), frame.HitCount
-	if frame.End == nil { // Otherwise the reader wakes once it can also see the end.
-		r.signal()
-	}
 	return nil
 }
 
@@ -270,16 +290,23 @@ func (f *Frame) MeasureBytes() int {
 
 // finishRequest ends stateOpen. A failure after the end of the demand is left to the request that needs those rows.
 func (r *Reader) finishRequest(err error) {
+	defer r.signal()
 	r.dispatcher.mutex.Lock()
 	defer r.dispatcher.mutex.Unlock()
 	r.state = stateIdle
 	if r.progress.CountMissingRows(&r.demand) > 0 {
 		r.err = err
 	}
-	r.signal()
 }
 
+// signal may continue the reader's caller on this goroutine, so the mutex must not be held.
 func (r *Reader) signal() {
+	if waker := r.options.Waker; waker != nil {
+		if r.isAwaited.Swap(false) {
+			waker.Wake()
+		}
+		return
+	}
 	select {
 	case r.updated <- struct{}{}:
 	default:

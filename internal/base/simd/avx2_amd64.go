@@ -20,3 +20,8 @@ func markCandidatesAVX2(masks []uint64, text *byte, heads *Heads) bool
 //
 //go:noescape
 func findMemberAVX2(data []byte, index int, set *Set) int
+
+// findTrigramAVX2 is FindTrigram, except that it stops without a result once at most vectorSize+1 bytes remain.
+//
+//go:noescape
+func findTrigramAVX2(data []byte, index int, trigrams *Trigrams) int

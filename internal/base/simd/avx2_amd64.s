@@ -173,3 +173,54 @@ done:
 	VZEROUPPER
 	MOVQ AX, ret+40(FP)
 	RET
+
+// MARK_ABSENT sets each byte of result to 0xFF if that of text is ASCII and not in set. It overwrites Y3.
+#define MARK_ABSENT(text, set, result) \
+	VPSRLW   $4, text, Y3;         \
+	VPAND    Y7, Y3, Y3;           \
+	VPSHUFB  Y3, Y5, Y3;           \
+	VPSHUFB  text, set, result;    \
+	VPAND    Y3, result, result;   \
+	VPCMPEQB Y6, result, result;   \
+	VPANDN   result, text, result
+
+// func findTrigramAVX2(data []byte, index int, trigrams *Trigrams) int
+TEXT ·findTrigramAVX2(SB), NOSPLIT, $0-48
+	MOVQ           data_base+0(FP), SI
+	MOVQ           data_len+8(FP), DX
+	MOVQ           index+24(FP), AX
+	MOVQ           trigrams+32(FP), BX
+	VBROADCASTI128 (BX), Y8
+	VBROADCASTI128 16(BX), Y9
+	VBROADCASTI128 32(BX), Y10
+	VBROADCASTI128 highNibbleBits<>(SB), Y5
+	VMOVDQU        lowNibble<>(SB), Y7
+	VPXOR          Y6, Y6, Y6
+	SUBQ           $33, DX // An iteration reads 34 bytes.
+
+loop:
+	CMPQ      AX, DX
+	JGE       done
+	VMOVDQU   (SI)(AX*1), Y0
+	VMOVDQU   1(SI)(AX*1), Y1
+	VMOVDQU   2(SI)(AX*1), Y2
+	MARK_ABSENT(Y0, Y8, Y11)
+	MARK_ABSENT(Y1, Y9, Y12)
+	MARK_ABSENT(Y2, Y10, Y13)
+	VPOR      Y11, Y12, Y12
+	VPOR      Y13, Y12, Y12
+	VPANDN    Y12, Y1, Y12    // Only the high bit of each byte counts.
+	VPMOVMSKB Y12, BX
+	XORL      $0xFFFFFFFF, BX
+	JNZ       found
+	ADDQ      $32, AX
+	JMP       loop
+
+found:
+	TZCNTL BX, BX
+	ADDQ   BX, AX
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+40(FP)
+	RET

@@ -29,8 +29,9 @@ const (
 	// undatedKey accepts the messages whose Date header Dovecot cannot read, or wraps from before 1970. They may have any
 	// time: email.ParseDate is more lenient, and falls back on the arrival. A bound on the arrival would accept all of an
 	// imported archive.
-	undatedKey = "OR NOT (SENTSINCE 3-Jan-1970 SENTBEFORE 1-Jan-2036) " + unusualYearKey
-	// unusualYearKey accepts every message with a year after 2105, which Dovecot stores modulo 2^32 seconds.
+	undatedKey = "NOT (SENTSINCE 3-Jan-1970 SENTBEFORE 1-Jan-2036)"
+	// unusualYearKey accepts every message with a year after 2105, which Dovecot stores modulo 2^32 seconds. It reads the text
+	// of every Date header, which takes five times as long as the rest of a search by date.
 	unusualYearKey = `(NOT HEADER Date " 202" NOT HEADER Date " 201" NOT HEADER Date " 200" NOT HEADER Date " 199" NOT HEADER Date " 203")`
 )
 
@@ -98,6 +99,14 @@ type criteriaBuilder struct {
 	isSearchable func(*query.Predicate) bool
 	// isGuess is true for a key that may omit matches. It has only the spellings in ASCII.
 	isGuess bool
+	// isPeriod is true for the period of a time order. The messages outside it never become rows, so no stored position counts them.
+	isPeriod bool
+}
+
+func (o *operation) newPeriodBuilder() criteriaBuilder {
+	builder := o.newCriteriaBuilder(false)
+	builder.isPeriod = true
+	return builder
 }
 
 // buildKey returns one search key for a superset of the matches of filter, which has no NOT.
@@ -146,7 +155,15 @@ func (b criteriaBuilder) buildTimeKey(times timeRange) string {
 	if b.searchesDateText {
 		return buildDateTextKey(times)
 	}
-	return buildOr(b.buildDateKey(times), undatedKey)
+	return buildOr(b.buildDateKey(times), b.buildUndatedKey(times))
+}
+
+// buildUndatedKey accepts the messages that may have a time in times although the server reads another.
+func (b criteriaBuilder) buildUndatedKey(times timeRange) string {
+	if b.isPeriod && times.latest <= lastSearchTime {
+		return undatedKey
+	}
+	return "OR " + undatedKey + " " + unusualYearKey
 }
 
 // buildLikelyTimeKey has no margin for zones, and takes the arrival of a message whose date the server cannot read.
@@ -155,7 +172,7 @@ func (b criteriaBuilder) buildLikelyTimeKey(times timeRange) string {
 	if b.usesArrival {
 		return byArrival
 	}
-	return buildOr(b.buildDaysKey(times), buildAnd(byArrival, undatedKey))
+	return buildOr(b.buildDaysKey(times), buildAnd(byArrival, b.buildUndatedKey(times)))
 }
 
 // isCoveredByText reports whether a sibling in an OR searches the whole message for the term of operand.

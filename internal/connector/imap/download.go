@@ -129,8 +129,7 @@ func (d *download) newStartStep(target *folder, group messageGroup, isIsolated b
 			uids = append(uids, uid)
 		}
 	}
-	plan = d.planStart(d.selectsFields(len(uids)))
-	commands := d.listFetchCommands(uids, plan.formatItems(), isIsolated)
+	commands := d.listFetchCommands(uids, d.planStart(d.fetchesWhole(len(uids))).formatItems(), isIsolated)
 	plan.addsAlternatives = !d.readsBody && len(commands) == 1 && d.canSave()
 	if plan.addsAlternatives {
 		commands = append(commands, listAlternativeCommands("UID "+wire.NewSet(uids).String())...)
@@ -143,21 +142,21 @@ func (d *download) newStartStep(target *folder, group messageGroup, isIsolated b
 type startPlan struct {
 	commonItems string
 	body        section
-	// omitsFields is that of selectsFields. addsAlternatives is true if listAlternativeCommands follow.
-	omitsFields, addsAlternatives bool
+	// addsAlternatives is true if listAlternativeCommands follow.
+	addsAlternatives bool
 }
 
 func (p startPlan) formatItems() string { return p.commonItems + formatSectionItems([]section{p.body}) }
 
 // planStart fetches, for a search that reads the body, its start and the whole header, which holds text if no empty line
-// ends it. For any other it fetches only the first part, and so no attachment.
-func (d *download) planStart(omitsFields bool) startPlan {
+// ends it. For any other it fetches only the first part, and so no attachment. isWhole is the result of fetchesWhole.
+func (d *download) planStart(isWhole bool) startPlan {
+	if isWhole {
+		return startPlan{commonItems: "BODYSTRUCTURE INTERNALDATE ", body: section{name: wholeSection, maxBytes: maxWholeBytes}}
+	}
 	plan := startPlan{
 		commonItems: "BODYSTRUCTURE " + d.formatFieldItems(rowFieldNames) + " ",
-		body:        section{name: firstPartSection, maxBytes: smallMessageBytes}, omitsFields: omitsFields,
-	}
-	if omitsFields {
-		plan.commonItems = "BODYSTRUCTURE INTERNALDATE "
+		body:        section{name: firstPartSection, maxBytes: smallMessageBytes},
 	}
 	if d.readsBody {
 		plan.commonItems += formatSectionItem(rawHeaderSection, maxHeaderBytes) + " "
@@ -179,14 +178,14 @@ func listAlternativeCommands(key string) []*wire.Command {
 // newBodyStep returns the step of commands that fetch the items of plan.
 func (d *download) newBodyStep(target *folder, commands []*wire.Command, plan startPlan, consume func(*fetchedItems) error) step {
 	isComplete := func(items *fetchedItems) bool {
+		if items.sections[wholeSection] != nil {
+			return items.hasArrival && items.structure.IsList
+		}
 		needsAlternative := plan.addsAlternatives && hasAlternatives(items.structure) && items.sections[secondPartSection] == nil
-		return (items.hasHeader() || plan.omitsFields && items.hasArrival) && items.structure.IsList && !needsAlternative &&
+		return items.hasHeader() && items.structure.IsList && !needsAlternative &&
 			items.sections[plan.body.name] != nil && (!d.readsBody || items.sections[rawHeaderSection] != nil)
 	}
-	fetching := newFetchStep(target, commands, isComplete, func(items *fetchedItems) error {
-		items.omitsFields = plan.omitsFields
-		return consume(items)
-	})
+	fetching := newFetchStep(target, commands, isComplete, consume)
 	fetching.fetchesBodies = true
 	return fetching
 }
@@ -220,7 +219,21 @@ func (d *download) newSectionsStep(target *folder, group messageGroup) step {
 }
 
 func (d *download) parseStart(fetched *message, items *fetchedItems) error {
-	fetched.completeFields(items)
+	whole := items.sections[wholeSection]
+	if whole != nil && !items.splitMessage() {
+		fetched.needsFields = true
+		return nil
+	}
+	if d.screenMessage(fetched, items) {
+		wire.Recycle(whole)
+		row, err := buildExcludedRow(d.newDocument(fetched, fetched.parsedTime), 0)
+		fetched.state = stateBuilt
+		return cmp.Or(err, d.batch.recordResult(fetched, 0, row))
+	}
+	if whole != nil {
+		items.sections[headerSection] = selectRowFields(items.sections[rawHeaderSection])
+		fetched.needsFields = items.sections[headerSection] == nil
+	}
 	parsed := d.parseDraft(items, fetched.folderName)
 	if parsed == nil {
 		return nil

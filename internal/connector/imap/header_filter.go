@@ -58,7 +58,7 @@ func (f *headerFilter) excludesMessage(items *fetchedItems) (bool, error) {
 		return false, nil
 	}
 	otherParties := root.ListOtherParties("")
-	document := rowfit.Document{ID: "header", Time: time.Unix(f.getUnixTime(root.Header, items.arrival), 0)}
+	document := rowfit.Document{ID: "header", Time: time.Unix(f.getUnixTime(root.Header, items), 0)}
 	f.members = append(root.AppendHeaderMembers(f.members[:0]), otherParties.ListMembers(email.FieldOtherParties)...)
 	document.Members = f.members
 	// The pushed filter can hold only the words of an address, which would exclude a party that may be anybody.

@@ -16,6 +16,7 @@ const (
 	headerSection      = "HEADER.FIELDS"
 	otherFieldsSection = "HEADER.FIELDS.NOT"
 	rawHeaderSection   = "HEADER"
+	wholeSection       = ""
 	textSection        = "TEXT"
 	firstPartSection   = "1"
 	secondPartSection  = "2"
@@ -55,12 +56,10 @@ func (s *session) listFetchCommands(uids []uint32, items string, isIsolated bool
 // fetchedItems holds what the FETCH responses of one round trip say about a message.
 type fetchedItems struct {
 	uid        uint32
-	arrival    time.Time
+	arrival    []byte
 	hasArrival bool
 	structure  wire.Value
 	size       uint32
-	// omitsFields is true if the command may have left out the header fields.
-	omitsFields bool
 	// sections is keyed by the section of BODY[], without a list of header fields. The value of NIL is nil.
 	sections map[string][]byte
 	// reservedBytes is the memory that the session has reserved for the responses.
@@ -68,6 +67,12 @@ type fetchedItems struct {
 }
 
 func (f *fetchedItems) hasHeader() bool { return f.hasArrival && f.sections[headerSection] != nil }
+
+// parseArrival returns the zero value, which counts as 1970, for a malformed time.
+func (f *fetchedItems) parseArrival() time.Time {
+	arrival, _ := time.Parse("2-Jan-2006 15:04:05 -0700", strings.TrimSpace(string(f.arrival)))
+	return arrival
+}
 
 // parseHeader returns the message without its body.
 func (f *fetchedItems) parseHeader() *email.Part {
@@ -84,9 +89,7 @@ func (f *fetchedItems) addResponse(response *wire.Response) {
 		name, value := strings.ToUpper(items.List[index].String()), items.GetElement(index+1)
 		switch section, isSection := strings.CutPrefix(name, "BODY["); {
 		case name == "INTERNALDATE":
-			// A malformed time leaves the zero value, which counts as 1970.
-			f.arrival, _ = time.Parse("2-Jan-2006 15:04:05 -0700", strings.TrimSpace(value.String()))
-			f.hasArrival = true
+			f.arrival, f.hasArrival = value.Bytes, true
 		case name == "RFC822.SIZE":
 			f.size = value.ParseNumber()
 		case name == "BODYSTRUCTURE":

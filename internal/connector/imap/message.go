@@ -101,13 +101,17 @@ type draft struct {
 	reservedBytes    int
 }
 
-func (r *request) getUnixTime(header email.Header, arrival time.Time) int64 {
+func (r *request) getUnixTime(header email.Header, items *fetchedItems) int64 {
+	return r.getUnixTimeOfDate(header.Get("Date"), items)
+}
+
+func (r *request) getUnixTimeOfDate(value string, items *fetchedItems) int64 {
 	if r.options.TimeSource == timeFromDate {
-		if date, ok := email.ParseDateWithRules(header, r.KeyRules); ok {
+		if date, ok := email.ParseDateValue(value, r.KeyRules); ok {
 			return date.Unix()
 		}
 	}
-	return r.limitUnixTime(max(0, arrival.Unix()))
+	return r.limitUnixTime(max(0, items.parseArrival().Unix()))
 }
 
 // maxUnixTime is the last second that RFC 3339 can express in UTC. The offset of an INTERNALDATE can exceed it.
@@ -128,7 +132,7 @@ func (r *request) parseDraft(items *fetchedItems, folderName string) *draft {
 	}
 	parsed := &draft{root: items.parseHeader(), rawHeader: items.sections[rawHeaderSection]}
 	header := parsed.root.Header
-	parsed.time = time.Unix(r.getUnixTime(header, items.arrival), 0)
+	parsed.time = time.Unix(r.getUnixTime(header, items), 0)
 	if max(len(items.sections[headerSection]), len(parsed.rawHeader)) >= maxHeaderBytes {
 		parsed.unsearchableParts = append(parsed.unsearchableParts, "header: too large")
 	}
@@ -200,12 +204,7 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	if parsed.usesStructure && o.readsAttachments && !isCut {
 		content.UnsearchableParts = append(content.UnsearchableParts, "message: too large")
 	}
-	folderKey, _ := built.describeFolder()
-	document := rowfit.Document{ID: o.layout.formatID(built.owner, folderKey, built.uid), Time: parsed.time}
-	if !built.keyTime.IsZero() {
-		// The two differ only if the server has sent the message once and not the other time.
-		document.Time = built.keyTime
-	}
+	document := o.newDocument(built, parsed.time)
 	members, _ := memberPool.Get().(*[]rowfit.Member)
 	defer releaseMembers(members)
 	*members = o.appendMembers(*members, built, parsed, &content)
@@ -232,6 +231,17 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 		row.Locator = o.layout.encodeLocator(built.location, parsed.listBodySections())
 	}
 	return row, nil
+}
+
+// newDocument returns the document of built without members.
+func (r *request) newDocument(built *message, parsedTime time.Time) rowfit.Document {
+	folderKey, _ := built.describeFolder()
+	document := rowfit.Document{ID: r.layout.formatID(built.owner, folderKey, built.uid), Time: parsedTime}
+	if !built.keyTime.IsZero() {
+		// The two differ only if the server has sent the message once and not the other time.
+		document.Time = built.keyTime
+	}
+	return document
 }
 
 // memberPool holds empty slices of members, which are a third of what a scan would allocate.

@@ -143,7 +143,7 @@ func (o *operation) fetchChunk(target location, offset int) (chunk contentChunk,
 	uids := []uint32{target.uid}
 	commands := o.listFetchCommands(uids, fmt.Sprintf("BODY.PEEK[]<%d.%d>", offset, contentChunkBytes), false)
 	err = o.runSteps(newFetchStep(found, commands, nil, func(items *fetchedItems) error {
-		chunk.content = items.sections[""]
+		chunk.content = items.sections[wholeSection]
 		return nil
 	}))
 	if err != nil || chunk.content != nil {

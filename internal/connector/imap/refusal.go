@@ -12,14 +12,18 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 )
 
-// placeholderText starts the notice that Exchange sends in place of a message that it cannot convert.
-const placeholderText = "The server couldn't retrieve the following message"
+const (
+	// placeholderText starts the notice that Exchange sends in place of a message that it cannot convert.
+	placeholderText = "The server couldn't retrieve the following message"
+	// placeholderWord is in the subject of that notice.
+	placeholderWord = "IMAP4"
+)
 
 var bodyFields = []string{email.FieldAttachmentText, email.FieldAttachments, email.FieldLinks, email.FieldText}
 
 // isPlaceholderHeader reports whether header belongs to that notice.
 func isPlaceholderHeader(header email.Header) bool {
-	return strings.HasPrefix(header.Get("Subject"), "Retrieval using the IMAP4 protocol failed")
+	return strings.HasPrefix(header.Get("Subject"), "Retrieval using the "+placeholderWord+" protocol failed")
 }
 
 // itemFolderNames holds the default names of the folders in which Exchange sends that notice for every item, in English, German, French,

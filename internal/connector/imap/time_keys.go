@@ -130,7 +130,7 @@ func (k *keySearch) listSegments(folders []folder, horizon int64, isShort bool) 
 	o := k.operation
 	dateKey := ""
 	if o.trustsDates() {
-		dateKey = o.newCriteriaBuilder(false).buildTimeKey(timeRange{min(k.start, horizon), max(k.start, horizon)})
+		dateKey = o.newPeriodBuilder().buildTimeKey(timeRange{min(k.start, horizon), max(k.start, horizon)})
 	}
 	segments := o.listWholeFolders(folders, k.untimedFilter)
 	for _, current := range segments {
@@ -224,7 +224,7 @@ func (k *keySearch) recordKey(target *folder, items *fetchedItems, acceptsArriva
 		return nil
 	}
 	header, _ := email.ParseHeader(items.sections[headerSection])
-	key := timeKey{unixTime: k.getUnixTime(header, items.arrival), location: k.getLocation(target, items.uid)}
+	key := timeKey{unixTime: k.getUnixTime(header, items), location: k.getLocation(target, items.uid)}
 	if !k.operation.trustsDates() && (!items.hasHeader() || isPlaceholderHeader(header) && isMailFolder(target.name)) {
 		key.unixTime, key.isDateWithheld = k.clampTime(key.unixTime), true
 	}

@@ -74,7 +74,7 @@ func (k *keySearch) planGuess(current *segment) {
 			min(k.start, k.planned.guessHorizon) - maxZoneSecondsWest,
 			max(k.start, k.planned.guessHorizon) + maxZoneSecondsEast,
 		}
-		current.guessKey = buildAnd(current.guessKey, k.operation.newCriteriaBuilder(false).buildLikelyTimeKey(times))
+		current.guessKey = buildAnd(current.guessKey, k.operation.newPeriodBuilder().buildLikelyTimeKey(times))
 	}
 	current.prefetch, current.maxGuessCount = k.prefetch, 2*(k.Limit+k.getMaxSurplusBodyCount())
 }

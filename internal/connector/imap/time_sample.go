@@ -74,7 +74,7 @@ func (w *timeWalk) listSampleSteps(o *operation, s *sampling) (steps []step) {
 	if !s.isUsable {
 		return nil
 	}
-	dateKey := o.newCriteriaBuilder(false).buildTimeKey(timeRange{min(w.start, w.end), max(w.start, w.end)})
+	dateKey := o.newPeriodBuilder().buildTimeKey(timeRange{min(w.start, w.end), max(w.start, w.end)})
 	for _, current := range s.segments {
 		keys, filter := o.buildServerKeys(current.filter), o.newHeaderFilter(current)
 		var commands []*wire.Command
@@ -87,7 +87,7 @@ func (w *timeWalk) listSampleSteps(o *operation, s *sampling) (steps []step) {
 			if keys.needsHeaders {
 				isExcluded, err = filter.excludesMessage(items)
 			}
-			unixTime := w.getUnixTime(items.parseHeader().Header, items.arrival)
+			unixTime := w.getUnixTime(items.parseHeader().Header, items)
 			if w.isLater(unixTime, w.start) && !w.isLater(unixTime, w.end) {
 				s.samples = append(s.samples, sample{unixTime, int64(s.stride), !isExcluded, location{o.mailbox.key, current.folder.key, items.uid}})
 			}

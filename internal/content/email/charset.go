@@ -2,6 +2,7 @@ package email
 
 import (
 	"bytes"
+	"encoding/binary"
 	"regexp"
 	"slices"
 	"strings"
@@ -55,6 +56,13 @@ func isDefaultLabel(label string) bool {
 	return slices.Contains([]string{"", "utf-8", "utf8", "us-ascii"}, strings.ToLower(label))
 }
 
+// singleByteLabels lists the usual labels of the charsets that extend ASCII by single bytes.
+var singleByteLabels = strings.Fields("iso-8859-1 iso-8859-2 iso-8859-9 iso-8859-15 windows-1250 windows-1251 windows-1252 windows-1254")
+
+func isSingleByteLabel(label string) bool {
+	return slices.ContainsFunc(singleByteLabels, func(known string) bool { return len(known) == len(label) && strings.EqualFold(known, label) })
+}
+
 // DecodeCharset converts content to UTF-8. isKnown is false if the text is probably wrong: label is unknown and content
 // is not plainly UTF-8, or content does not fit the charset.
 func DecodeCharset(label string, content []byte) (text string, isKnown bool) {
@@ -71,6 +79,9 @@ func DecodeCharset(label string, content []byte) (text string, isKnown bool) {
 	}
 	if strings.HasSuffix(label, "utf-7") {
 		return utf7.Decode(repairUTF8(string(content))), true
+	}
+	if isSingleByteLabel(label) && isASCII(content) {
+		return string(content), true
 	}
 	if found := findEncoding(label); found != nil {
 		if decoded, err := found.NewDecoder().Bytes(content); err == nil {
@@ -101,6 +112,20 @@ func decodeUndeclared(label string, content []byte, declaredText string) (text s
 	}
 }
 
+func isASCII(content []byte) bool { return measureASCII(content) == len(content) }
+
+// measureASCII returns the number of ASCII bytes at the start of text.
+func measureASCII[T string | []byte](text T) (length int) {
+	const highBits = 0x8080808080808080
+	for length+8 <= len(text) && binary.LittleEndian.Uint64([]byte(text[length:length+8]))&highBits == 0 {
+		length += 8
+	}
+	for length < len(text) && text[length] < utf8.RuneSelf {
+		length++
+	}
+	return length
+}
+
 // repairUTF8 reads each byte that is not part of a UTF-8 sequence as Windows-1252, the most common undeclared charset.
 func repairUTF8(text string) string {
 	if utf8.ValidString(text) {
@@ -110,6 +135,11 @@ func repairUTF8(text string) string {
 	repaired.Grow(len(text) + len(text)/8)
 	var previous rune
 	for len(text) > 0 {
+		if length := measureASCII(text); length > 0 {
+			repaired.WriteString(text[:length])
+			previous, text = rune(text[length-1]), text[length:]
+			continue
+		}
 		character, length := utf8.DecodeRuneInString(text)
 		if (character == utf8.RuneError && length == 1) || isAccidentalUTF8(previous, character, text[length:]) {
 			character = charmap.Windows1252.DecodeByte(text[0])

@@ -47,7 +47,11 @@ func ParseDate(header Header) (date time.Time, ok bool) {
 
 // ParseDateWithRules is ParseDate for a walk that ranks messages by rules.
 func ParseDateWithRules(header Header, rules source.KeyRules) (date time.Time, ok bool) {
-	value := header.Get("Date")
+	return ParseDateValue(header.Get("Date"), rules)
+}
+
+// ParseDateValue is ParseDateWithRules for the value of the field.
+func ParseDateValue(value string, rules source.KeyRules) (date time.Time, ok bool) {
 	if date, isUsual := parseUsualDate(value); isUsual {
 		return date, true
 	}
@@ -62,11 +66,33 @@ func ParseDateWithRules(header Header, rules source.KeyRules) (date time.Time, o
 
 // parseUsualDate reads the one form that most mail has, without the cost of the patterns.
 func parseUsualDate(value string) (date time.Time, isUsual bool) {
-	const layout = "Mon, 2 Jan 2006 15:04:05 -0700"
+	// In the form, 0 stands for any digit, and the names and the sign are tested separately.
+	const form = "Mon, 00 Jan 0000 00:00:00 +0000"
 	value, _, _ = strings.Cut(value, " (")
-	date, err := time.Parse(layout, value)
-	isCanonical := err == nil && strings.Replace(value, ", 0", ", ", 1) == date.Format(layout)
-	return date.UTC(), isCanonical && date.Year() > 1970 && date.Year() < 9999 && numericZonePattern.MatchString(value[len(value)-5:])
+	var buffer [len(form)]byte
+	text := append(buffer[:0], value...)
+	if len(text) == len(form)-1 {
+		text = slices.Insert(text, len("Mon, "), '0')
+	}
+	if len(text) != len(form) {
+		return date, false
+	}
+	for index, expected := range []byte(form) {
+		isDigit := text[index] >= '0' && text[index] <= '9'
+		if expected == '0' && !isDigit || expected < 'A' && expected != '0' && expected != '+' && text[index] != expected {
+			return date, false
+		}
+	}
+	readPair := func(index int) int { return int(text[index]-'0')*10 + int(text[index+1]-'0') }
+	dayOfMonth, monthOffset, year := readPair(5), strings.Index("Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec ", string(text[8:12])), 100*readPair(12)+readPair(14)
+	hour, minute, second, sign := readPair(17), readPair(20), readPair(23), 0
+	if text[26] == '+' || text[26] == '-' {
+		sign = ',' - int(text[26]) // The comma lies between the two signs.
+	}
+	date = time.Date(year, time.Month(monthOffset/len("Jan ")+1), dayOfMonth, hour, minute, second, 0, time.UTC)
+	isUsual = monthOffset >= 0 && monthOffset%len("Jan ") == 0 && date.Day() == dayOfMonth && date.Weekday().String()[:3] == string(text[:3]) &&
+		hour < 24 && minute < 60 && second < 60 && year > 1970 && year < 9999 && sign != 0 && readPair(27) < 24 && readPair(29) < 60
+	return date.Add(-time.Duration(sign*(60*readPair(27)+readPair(29))) * time.Minute), isUsual
 }
 
 func parseAnyDate(value string, rules source.KeyRules) (date time.Time, ok bool) {

@@ -25,10 +25,7 @@ func isCalendarOrContact(mediaType string) bool {
 
 // renderText returns the text of a part as a mail client displays it.
 func (p *Part) renderText(content []byte) (text reading.Text, links []reading.Text, isCharsetKnown bool) {
-	label := decodeParameter(p.Parameters, "charset")
-	if p.MediaType == "text/html" && (label == "" || strings.EqualFold(label, "us-ascii")) && !utf8.Valid(content) {
-		label = cmp.Or(findMetaCharset(content), label)
-	}
+	label := p.selectCharset(content)
 	if isCalendarOrContact(p.MediaType) {
 		// A line may be folded inside a character.
 		content = []byte(foldedLineReplacer.Replace(string(content)))
@@ -46,6 +43,15 @@ func (p *Part) renderText(content []byte) (text reading.Text, links []reading.Te
 		}
 	}
 	return text, links, isCharsetKnown && isPlausible
+}
+
+// selectCharset returns the label of content, the decoded body.
+func (p *Part) selectCharset(content []byte) string {
+	label := decodeParameter(p.Parameters, "charset")
+	if p.MediaType == "text/html" && (label == "" || strings.EqualFold(label, "us-ascii")) && !utf8.Valid(content) {
+		return cmp.Or(findMetaCharset(content), label)
+	}
+	return label
 }
 
 // findMetaCharset returns the charset that one of the first meta elements of document declares, or "".

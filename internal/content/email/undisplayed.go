@@ -129,14 +129,19 @@ func (e *extractor) addUndisplayedValues(values []byte, collector *textCollector
 // addUndisplayed adds bytes of a message that lie outside all of its parts. They may be a whole message, if its file has no
 // recognizable separator.
 func (e *extractor) addUndisplayed(raw []byte, collector *textCollector, depth int) {
-	raw = bytes.TrimSpace(raw)
-	const maxNoticeBytes = 4 << 10
-	if notice := mimeNoticePattern.Find(raw[:min(len(raw), maxNoticeBytes)]); len(notice) < maxNoticeBytes {
-		raw = raw[len(notice):]
-	}
-	if len(raw) > 0 {
+	if raw = trimUndisplayed(raw); len(raw) > 0 {
 		e.addUndisplayedPart(&Part{MediaType: "text/plain", Body: raw}, collector, depth)
 	}
+}
+
+// trimUndisplayed removes the white space around raw, and the notice at its start.
+func trimUndisplayed(raw []byte) []byte {
+	const maxNoticeBytes = 4 << 10
+	raw = bytes.TrimSpace(raw)
+	if notice := mimeNoticePattern.Find(raw[:min(len(raw), maxNoticeBytes)]); len(notice) < maxNoticeBytes {
+		return raw[len(notice):]
+	}
+	return raw
 }
 
 func (e *extractor) addUndisplayedPart(part *Part, collector *textCollector, depth int) {

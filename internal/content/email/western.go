@@ -30,7 +30,7 @@ func isWestern(content []byte) bool {
 		return charmap.Windows1252.DecodeByte(content[index])
 	}
 	var isUsed [256]bool
-	for index := 0; index < len(content); {
+	for index := measureASCII(content); index < len(content); index += measureASCII(content[index:]) {
 		character, length := utf8.DecodeRune(content[index:])
 		if character == utf8.RuneError && length == 1 {
 			if !isWesternSequence(decodeAt(index-1), decodeAt(index), decodeAt(index+1)) {

@@ -110,7 +110,8 @@ func convertNested(document string, budget *reading.Budget) reading.Text {
 		return reading.Text{}
 	}
 	text, links := convertDocument(document, budget, trimDocument)
-	return reading.Join(append([]reading.Text{text}, links...), "\n").TrimSpace()
+	// The space keeps a reading that joins two lines from making one word of two separate texts.
+	return reading.Join(append([]reading.Text{text}, links...), " \n").TrimSpace()
 }
 
 func trimDocument(document string, _ *reading.Budget) reading.Text {

@@ -25,10 +25,12 @@ func hasUnreadableAddress(text []byte) bool {
 
 // hasAddressCondition reports whether an unknown mail address may satisfy one of the keyword predicates.
 func hasAddressCondition(predicates []*query.Predicate) bool {
-	return predicates[0].IsLenient && slices.ContainsFunc(predicates, func(predicate *query.Predicate) bool {
-		return predicate.Operator == query.OpPattern || strings.Contains(predicate.Value, "@") ||
-			predicate.Operator == query.OpPrefix && !strings.Contains(predicate.Value, " ")
-	})
+	return predicates[0].IsLenient && slices.ContainsFunc(predicates, isAddressCondition)
+}
+
+func isAddressCondition(predicate *query.Predicate) bool {
+	return predicate.Operator == query.OpPattern || strings.Contains(predicate.Value, "@") ||
+		predicate.Operator == query.OpPrefix && !strings.Contains(predicate.Value, " ")
 }
 
 // acceptUnreadableAddresses makes test a possible match for a value with an unreadable address.

@@ -23,8 +23,8 @@ type Screen struct {
 	root     screenNode
 	automata []automaton
 	// bitByPattern holds the last bit of each pattern, numbered through all automata.
-	bitByPattern map[string]int
-	isOverfull   bool
+	bitByPattern                    map[string]int
+	isOverfull, hasAddressCondition bool
 }
 
 // ScreenState holds what a Screen has found in the texts of one row. The zero value has seen no text.
@@ -36,9 +36,9 @@ type ScreenState struct {
 
 // screenNode is true if the row has all of bits, and all operands or with isOr one of them. The zero value is true.
 type screenNode struct {
-	bits            []int
-	operands        []screenNode
-	isOr, isKeyword bool
+	bits                     []int
+	operands                 []screenNode
+	isOr, isAddressCondition bool
 }
 
 // NewScreen returns nil if a screen could reject no row.
@@ -75,7 +75,7 @@ func (s *Screen) compileFilter(filter query.Filter, buffers *normalizer) (compil
 }
 
 func (n screenNode) isSameTerm(other screenNode) bool {
-	return n.isKeyword == other.isKeyword && slices.Equal(n.bits, other.bits)
+	return n.isAddressCondition == other.isAddressCondition && slices.Equal(n.bits, other.bits)
 }
 
 func (s *Screen) compilePredicate(predicate query.Predicate, buffers *normalizer) (compiled screenNode) {
@@ -84,10 +84,11 @@ func (s *Screen) compilePredicate(predicate query.Predicate, buffers *normalizer
 		query.OpMatch: query.OpMatch, query.OpMatchPrefix: query.OpMatchPrefix,
 		query.OpEqual: query.OpMatch, query.OpPrefix: query.OpMatchPrefix,
 	}[predicate.Operator]
-	compiled.isKeyword = predicate.Type == query.Keyword
-	if !isKnown || predicate.Type != query.Text && !compiled.isKeyword || predicate.ReadsMarkup || predicate.Field == query.IDField {
+	if !isKnown || predicate.Type != query.Text && predicate.Type != query.Keyword || predicate.ReadsMarkup || predicate.Field == query.IDField {
 		return screenNode{}
 	}
+	compiled.isAddressCondition = predicate.Type == query.Keyword && isAddressCondition(&predicate)
+	s.hasAddressCondition = s.hasAddressCondition || compiled.isAddressCondition
 	predicate.Operator = operator
 	patterns := listRunPatterns(buildNeedle(&predicate, buffers))
 	slices.SortStableFunc(patterns, func(a, b string) int { return len(b) - len(a) })
@@ -133,6 +134,9 @@ func (s *Screen) addPattern(pattern string) int {
 	return s.bitByPattern[pattern]
 }
 
+// HasAddressCondition reports whether the result depends on ScreenState.HasUnknownAddress.
+func (s *Screen) HasAddressCondition() bool { return s.hasAddressCondition }
+
 // AddText adds every reading of text, a value of the row, to state.
 func (s *Screen) AddText(state *ScreenState, text reading.Text) {
 	for index := range s.automata {
@@ -144,7 +148,7 @@ func (s *Screen) AddText(state *ScreenState, text reading.Text) {
 func (s *Screen) Rejects(state *ScreenState) bool { return !s.root.mayMatch(state) }
 
 func (n *screenNode) mayMatch(state *ScreenState) bool {
-	if n.isKeyword && state.HasUnknownAddress {
+	if n.isAddressCondition && state.HasUnknownAddress {
 		return true
 	}
 	for _, bit := range n.bits {

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/base/simd"
 )
 
 // automaton finds patterns of ASCII word bytes and spaces by the shift-and method. Each byte of a pattern has a bit,
@@ -13,9 +14,13 @@ import (
 // readings at once.
 type automaton struct {
 	// masks holds, by byte of the text, the bits of the pattern bytes that it matches.
-	masks     [utf8.RuneSelf]uint64
-	firstBits uint64
-	bitCount  int
+	masks [utf8.RuneSelf]uint64
+	// sourceMasks is masks for a SourceScan.
+	sourceMasks [utf8.RuneSelf]uint64
+	// sourceStarts holds the start of each pattern in a source, from the byte before its first letter or digit.
+	sourceStarts simd.Trigrams
+	firstBits    uint64
+	bitCount     int
 }
 
 // addPattern returns the index of the last bit of pattern.
@@ -29,6 +34,7 @@ func (a *automaton) addPattern(pattern string) int {
 		}
 		a.bitCount++
 	}
+	a.addSourceMasks(pattern)
 	return a.bitCount - 1
 }
 

@@ -261,7 +261,7 @@ func (r *reader) readLiteral() ([]byte, error) {
 	if err := r.reserveBytes(length); err != nil {
 		return nil, err
 	}
-	literal := make([]byte, length)
+	literal := allocateLiteral(length)
 	if _, err := io.ReadFull(r.input, literal); err != nil {
 		return nil, err
 	}

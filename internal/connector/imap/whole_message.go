@@ -7,8 +7,11 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/email"
 )
 
-// A search that reads the body fetches the whole header, so a scan of Dovecot does not ask for its fields again. For
-// a header that is not well formed, it does: the server's reading of that decides the row, as in every other request.
+// A scan of Dovecot fetches each message as one section, which takes the server a third less time than its header and its text.
+// For a header that is not well formed, it asks again: the server's reading of that decides the row, as in every other request.
+
+// maxWholeBytes holds a small message, and the header of nearly any.
+const maxWholeBytes = smallMessageBytes + 32<<10
 
 // rowFieldNamesByLength holds rowFieldNames by the length of the name.
 var rowFieldNamesByLength = func() map[int][][]byte {
@@ -39,15 +42,21 @@ func selectRowFields(rawHeader []byte) []byte {
 	return selected
 }
 
-// selectsFields reports whether the first FETCH of messageCount messages leaves out their header fields.
-func (d *download) selectsFields(messageCount int) bool {
+// fetchesWhole reports whether the first FETCH of messageCount messages asks for each as one section.
+func (d *download) fetchesWhole(messageCount int) bool {
 	return d.readsBody && d.isDovecot && messageCount >= minScanCount
 }
 
-// completeFields adds the header fields to the items of a FETCH that left them out, or else sets needsFields.
-func (m *message) completeFields(items *fetchedItems) {
-	if rawHeader := items.sections[rawHeaderSection]; items.omitsFields && items.sections[headerSection] == nil {
-		items.sections[headerSection] = selectRowFields(rawHeader)
-		m.needsFields = items.sections[headerSection] == nil
+// splitMessage replaces wholeSection with the header and the start of the text. It reports whether the section held both.
+func (f *fetchedItems) splitMessage() bool {
+	const separator = "\r\n\r\n"
+	whole := f.sections[wholeSection]
+	delete(f.sections, wholeSection)
+	headerBytes := bytes.Index(whole, []byte(separator)) + len(separator)
+	text := whole[min(headerBytes, len(whole)):]
+	if headerBytes < len(separator) || len(whole) > maxWholeBytes && len(text) <= smallMessageBytes {
+		return false
 	}
+	f.sections[rawHeaderSection], f.sections[textSection] = whole[:headerBytes:headerBytes], text[:min(len(text), smallMessageBytes+1)]
+	return true
 }

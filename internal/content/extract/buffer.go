@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -126,9 +127,27 @@ func repairEncoding(text reading.Text) reading.Text {
 	return text
 }
 
+// appendPlainText is write for a text in the middle of a chunk that is already charged, and that has no optional break. It reports
+// whether text is one.
+func appendPlainText[T string | []byte](x *extraction, buffer *textBuffer, text T) bool {
+	tailBytes, totalBytes := len(buffer.tail)+len(text), x.part.countTextBytes()+len(text)
+	if len(text) == 0 || !buffer.hasText || buffer.hasOptionalBreak || tailBytes >= min(chunkBytes, cap(buffer.tail)) ||
+		2*totalBytes > x.part.textMemoryBytes || len(text) > x.remainingTextBytes || text[len(text)-1] >= utf8.RuneSelf {
+		return false
+	}
+	added := buffer.tail[len(buffer.tail):tailBytes]
+	if copy(added, text); len(text) >= len(breakMarker) && bytes.IndexByte(added, breakMarker[0]) >= 0 {
+		return false
+	}
+	buffer.tail, buffer.byteCount = buffer.tail[:tailBytes], buffer.byteCount+len(text)
+	buffer.lastByte, buffer.lastCharacter = text[len(text)-1], rune(text[len(text)-1])
+	x.remainingTextBytes -= len(text)
+	return true
+}
+
 // write appends text to a buffer of the open part. It keeps the words that fit if text exceeds a limit.
 func (x *extraction) write(buffer *textBuffer, text string) error {
-	if text == "" {
+	if text == "" || appendPlainText(x, buffer, text) {
 		return nil
 	}
 	previousBytes := x.part.countTextBytes()

@@ -76,8 +76,8 @@ type markupHandler struct {
 	rules vocabulary
 	// The depths count the open elements that have hasText, isNote and isEncoded.
 	textDepth, noteDepth, encodedDepth int
-	// current is the rule of the last tag, if that is a start tag.
-	current elementRule
+	// current holds the flags of the last tag, if that is a start tag.
+	current struct{ isSetting, isFormula bool }
 	// hasText is true once the document has had running text.
 	hasText bool
 	// cachedRules spares the hashing of the few names that make up most of a document.
@@ -120,30 +120,32 @@ func (h *markupHandler) findRule(name []byte) *elementRule {
 		index += 7*int(name[0]) + 31*int(name[len(name)-1])
 	}
 	cached := &h.cachedRules[index%cachedRuleCount]
-	if cached.name != string(name) {
+	// The most frequent names have one byte, which needs no call to compare.
+	if len(cached.name) != len(name) || len(name) > 0 && cached.name[0] != name[0] || len(name) > 1 && cached.name != string(name) {
 		cached.name, cached.rule = string(name), h.rules[string(name)]
 	}
 	return &cached.rule
 }
 
 func (h *markupHandler) startElement(element *xmlElement) error {
-	h.current = *h.findRule(element.name)
-	h.addDepths(&h.current, 1)
+	rule := h.findRule(element.name)
+	h.current.isSetting, h.current.isFormula = rule.isSetting, rule.isFormula
+	h.addDepths(rule, 1)
 	for _, attribute := range element.attributes {
-		if isTextAttribute(attribute.name) || (h.current.attributes != nil && h.current.attributes[string(attribute.name)]) {
+		if isTextAttribute(attribute.name) || (rule.attributes != nil && rule.attributes[string(attribute.name)]) {
 			if err := h.x.writeNote(string(attribute.value)); err != nil {
 				return err
 			}
 		}
 	}
-	if h.current.separator == "" && h.current.literal == "" {
-		return nil
+	if rule.literal == "" {
+		return h.x.writeSeparator(h.getTarget(), rule.separator)
 	}
-	return cmp.Or(h.x.writeSeparator(h.getTarget(), h.current.separator), h.x.write(h.getTarget(), h.current.literal))
+	return cmp.Or(h.x.writeSeparator(h.getTarget(), rule.separator), h.x.write(h.getTarget(), rule.literal))
 }
 
 func (h *markupHandler) endElement(name []byte) error {
-	h.current = elementRule{}
+	h.current.isSetting, h.current.isFormula = false, false
 	rule := h.findRule(name)
 	var err error
 	if rule.separator != "" {
@@ -168,6 +170,9 @@ func (h *markupHandler) addText(text []byte) error {
 		if err := h.x.writeSeparator(&h.x.part.notes, "\n"); err != nil {
 			return err
 		}
+	}
+	if appendPlainText(h.x, h.getTarget(), text) {
+		return nil
 	}
 	return h.x.write(h.getTarget(), string(text))
 }

@@ -117,7 +117,12 @@ func (h *officeHandler) endElement(name []byte) error {
 			return err
 		}
 		// The end of a paragraph also ends a deletion.
-		err = cmp.Or(err, h.x.writeSeparator(&h.x.part.notes, "\n"), h.revisions.endParagraph(h.x))
+		if err == nil {
+			err = h.x.writeSeparator(&h.x.part.notes, "\n")
+		}
+		if endErr := h.revisions.endParagraph(h.x); err == nil {
+			err = endErr
+		}
 	}
 	if endErr := h.markupHandler.endElement(name); err == nil {
 		return endErr

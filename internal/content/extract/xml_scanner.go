@@ -177,6 +177,7 @@ func parseName(input []byte, start int) (localStart, end int) {
 	localStart = start
 	for end = start; end < len(input); end++ {
 		switch class := classByTagByte[input[end]]; {
+		case class == isNameByte && input[end] != ':':
 		case class&isNameByte == 0:
 			return localStart, end
 		case class&isUpperByte != 0:
@@ -197,8 +198,12 @@ func (s *plainScanner) parseElementName(input []byte, start int) (end int) {
 func (s *plainScanner) parseStartTag(input []byte) (_ scanResult, byteCount int) {
 	// The HTML tokenizer drops a repeated attribute. Few suffice, since the search for one is quadratic.
 	const maxAttributeCount = 64
+	offset := s.parseElementName(input, len("<"))
+	if offset+1 < len(input) && input[offset] == '>' {
+		return scanStartTag, offset + 1
+	}
 	var nameRanges [maxAttributeCount][2]uint16
-	for offset := s.parseElementName(input, len("<")); ; {
+	for {
 		start := offset
 		for start < len(input) && classByTagByte[input[start]] == isSpaceByte {
 			start++

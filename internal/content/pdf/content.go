@@ -250,7 +250,10 @@ func (p *interpreter) showString(operand token) {
 	distance := 0.0
 	for rest := operand.text; len(rest) > 0; {
 		length := min(p.font.getCodeLength(rest[0]), len(rest))
-		shown := p.getCharacter(p.font, rest[:length])
+		shown := p.font.lowCharacters[rest[0]]
+		if length > 1 || shown == nil {
+			shown = p.getCharacter(p.font, rest[:length])
+		}
 		width := float64(shown.width * p.fontSize)
 		if p.font.isVertical {
 			width = -p.fontSize
@@ -264,7 +267,7 @@ func (p *interpreter) showString(operand token) {
 		placed.x = m[4] + float64(distance*unitX)
 		placed.y = m[5] + float64(distance*unitY)
 		// Ghostscript writes the kerning inside a word as a space that the word spacing cancels.
-		if !isWordSpace || p.wordSpacing >= 0 || step > minWordGap/2*math.Abs(p.fontSize) {
+		if (!isWordSpace || p.wordSpacing >= 0 || step > minWordGap/2*math.Abs(p.fontSize)) && !p.layout.continueLine(&placed) {
 			p.layout.addGlyph(&placed)
 		}
 		if shown.text != " " {

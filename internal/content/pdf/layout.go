@@ -47,6 +47,10 @@ type lineGlyph struct {
 // glyphRelation says how a glyph follows the previous one.
 type glyphRelation struct {
 	gap float64
+	glyphFlags
+}
+
+type glyphFlags struct {
 	// isWordStart is true after a space, or after a change of the baseline.
 	isWordStart bool
 	// isScriptEdge is true if only a change of the baseline separates the glyph from the previous one.
@@ -233,6 +237,45 @@ func (l *layout) addGlyph(next *glyph) {
 	l.isNewObject, l.isNewClip = false, false
 }
 
+// continueLine is addGlyph for the usual glyph: a space, or an ASCII character that follows another of its font and its text object on
+// a horizontal line. It reports whether next is such a glyph.
+func (l *layout) continueLine(next *glyph) bool {
+	previous, count := &l.previous, len(l.line)
+	if len(next.text) != 1 || l.isNewObject || l.isNewClip || l.replacement != "" {
+		return false
+	}
+	if next.text[0] == ' ' {
+		l.hasSpace = true
+		return true
+	}
+	deltaX := next.x - previous.x
+	if count == 0 || count >= min(maxLineGlyphCount, cap(l.line)) || len(previous.text) != 1 || next.isUncertain || previous.isUncertain ||
+		next.font != previous.font || next.y != previous.y || next.size != previous.size ||
+		next.directionX != 1 || previous.directionX != 1 || next.directionY != 0 || previous.directionY != 0 ||
+		!(next.size > 0 && deltaX > next.width/4 && deltaX > previous.width*0.75) {
+		return false
+	}
+	gap := deltaX/next.size - previous.width/next.size
+	if !(gap < math.MaxFloat64) || l.isOverPrevious(next, gap*next.size, deltaX) {
+		return false
+	}
+	var previousCharacter rune
+	if !l.hasSpace && gap < minWordGap {
+		previousCharacter = rune(previous.text[0])
+	}
+	next.font.legibility.addCharacter(previousCharacter, rune(next.text[0]))
+	l.line = l.line[:count+1]
+	last := &l.line[count]
+	last.text, last.gap, last.glyphFlags = next.text, gap, glyphFlags{isWordStart: l.hasSpace}
+	// A copy of the whole glyph would wait for the stores to its fields.
+	placed := &last.placed
+	placed.text, placed.font, placed.isUncertain = next.text, next.font, false
+	placed.x, placed.y, placed.width, placed.size, placed.directionX, placed.directionY = next.x, next.y, next.width, next.size, 1, next.directionY
+	previous.text, previous.x, previous.width = next.text, next.x, next.width
+	l.hasSpace, l.unmappedCount = false, 0
+	return true
+}
+
 // extendPrevious makes next, a further glyph of one ActualText, part of the previous glyph.
 func (l *layout) extendPrevious(next glyph) {
 	along, above := l.previous.measureOffset(next)
@@ -250,7 +293,7 @@ func (l *layout) placeGlyph(next *glyph) (added glyphRelation, isSeparate bool) 
 	size, deltaX, deltaY := getGreater(previous.size, next.size), next.x-previous.x, next.y-previous.y
 	offset := dot(deltaX, deltaY, previous.directionX, previous.directionY) / size
 	shift := math.Abs(dot(deltaY, -deltaX, previous.directionX, previous.directionY)) / size
-	added = glyphRelation{gap: offset - previous.width/size, isWordStart: l.hasSpace}
+	added = glyphRelation{offset - previous.width/size, glyphFlags{isWordStart: l.hasSpace}}
 	isParallel := dot(previous.directionX, previous.directionY, next.directionX, next.directionY) > 0.9
 	switch {
 	case len(l.line) == 0:
@@ -380,9 +423,12 @@ func isHangul(text string) bool {
 func markWordStarts(line []lineGlyph) {
 	for start, end := 0, 1; start < len(line); start, end = end, end+1 {
 		line[start].isWordStart = true
-		isSpacedOut := true
+		isSpacedOut, hasGap := true, false
 		for ; end < len(line) && !line[end].isWordStart && line[end].gap < minColumnGap; end++ {
-			isSpacedOut = isSpacedOut && line[end].gap > minWordGap/4
+			isSpacedOut, hasGap = isSpacedOut && line[end].gap > minWordGap/4, hasGap || line[end].gap > minWordGap/4
+		}
+		if !hasGap {
+			continue
 		}
 		// In a heading with letter spacing, a word ends only at a gap that is wider than the usual one.
 		wordGap := minWordGap
@@ -429,6 +475,15 @@ func (l *layout) formatLine() (hasRightToLeft, isLeftward bool) {
 	line, text, ends, offset := l.line, l.lineText[:0], l.textEnds[:0], 0
 	for index := range line {
 		drawn := &line[index]
+		if len(drawn.text) == 1 && !drawn.isScriptEdge && !drawn.isCellEdge && !drawn.isRedrawn && !drawn.isLeftward && drawn.text[0] > ' ' {
+			if drawn.isWordStart && index > 0 {
+				text = append(text, ' ')
+				offset, ends = offset+1, append(ends, len(text))
+			}
+			text = append(text, drawn.text[0])
+			drawn.startOffset, drawn.endOffset, offset, ends = offset, offset+1, offset+1, append(ends, len(text))
+			continue
+		}
 		if separator := selectSeparator(line, index); separator != "" {
 			text, offset = append(text, separator[0]), offset+int(displayedBytesByByte[separator[0]])
 			ends = append(ends, len(text))
@@ -490,8 +545,16 @@ func (l *layout) endLine() {
 		return
 	}
 	markWordStarts(l.line)
-	markTouchingCells(l.line)
-	markSpacedLetters(l.line)
+	hasObjectStart, hasColumnGap := false, false
+	for index, rest := 0, l.line[1:]; index < len(rest); index++ {
+		hasObjectStart, hasColumnGap = hasObjectStart || rest[index].isObjectStart, hasColumnGap || !(rest[index].gap < minColumnGap)
+	}
+	if hasObjectStart {
+		markTouchingCells(l.line)
+	}
+	if hasColumnGap {
+		markSpacedLetters(l.line)
+	}
 	hasRightToLeft, isLeftward := l.formatLine()
 	drawnText := string(l.lineText)
 	orders := []string{drawnText}
@@ -500,19 +563,20 @@ func (l *layout) endLine() {
 	}
 	ended := textLine{textRange: textRange{text: strings.TrimSpace(orders[0])}, first: l.line[0].placed, last: l.previous}
 	wordCount, firstWordEnd := 0, -1
-	for index := range l.line {
-		drawn := &l.line[index]
-		if index == 0 || drawn.gap >= minColumnGap {
-			ended.cellStart, ended.cellWordCount = drawn.placed, 0
+	line, cellStart, cellWordCount := l.line, 0, 0
+	for index := range line {
+		drawn := &line[index]
+		if drawn.gap >= minColumnGap {
+			cellStart, cellWordCount = index, 0
 		}
 		if drawn.isWordStart {
-			wordCount++
-			ended.cellWordCount++
+			wordCount, cellWordCount = wordCount+1, cellWordCount+1
 		}
 		if wordCount == 1 {
 			firstWordEnd = index
 		}
 	}
+	ended.cellStart, ended.cellWordCount = line[cellStart].placed, cellWordCount
 	if firstWordEnd >= 0 {
 		ended.firstWordWidth = ended.first.measureWidth(l.line[firstWordEnd].placed)
 	}
@@ -523,7 +587,11 @@ func (l *layout) endLine() {
 		l.addMarkedAlternative(l.pendingLine.startOffset, l.pendingLine.endOffset, stem)
 	}
 	l.placeOffsets(drawnText, orders[0] == drawnText)
-	l.addColumnSegments()
+	if hasColumnGap {
+		l.addColumnSegments()
+	} else {
+		l.addColumnSegment(l.line)
+	}
 	l.pageWords.addLine(l.line, hasRightToLeft)
 	l.line = l.line[:0]
 }
@@ -533,8 +601,9 @@ func (l *layout) endLine() {
 func (l *layout) placeOffsets(drawnText string, isInDrawnOrder bool) {
 	start, end := l.pendingLine.startOffset, l.pendingLine.endOffset
 	shift := start - (len(drawnText) - len(strings.TrimLeftFunc(drawnText, unicode.IsSpace)))
-	for index := range l.line {
-		drawn := &l.line[index]
+	line := l.line
+	for index := range line {
+		drawn := &line[index]
 		drawn.startOffset, drawn.endOffset = max(start, min(drawn.startOffset+shift, end)), max(start, min(drawn.endOffset+shift, end))
 		if !isInDrawnOrder {
 			drawn.startOffset, drawn.endOffset = start, end
@@ -548,7 +617,11 @@ func getRange(glyphs []lineGlyph) textRange {
 	bounds := textRange{startOffset: first.startOffset, endOffset: last.endOffset, text: first.text}
 	if len(glyphs) > 1 {
 		beforeLast := &glyphs[len(glyphs)-2]
-		bounds.text += beforeLast.text + strings.ReplaceAll(last.text, "\u00ad", "-")
+		lastText := last.text
+		if len(lastText) > 1 {
+			lastText = strings.ReplaceAll(lastText, "\u00ad", "-")
+		}
+		bounds.text += beforeLast.text + lastText
 		if _, hasHyphen := cutFinalHyphen(bounds.text); hasHyphen {
 			bounds.endOffset = beforeLast.endOffset
 		}

@@ -79,7 +79,7 @@ func (t *textLine) mayWrapInto(next *textLine) bool {
 // mayBeSplitKoreanWord reports whether the last word of head may continue in tail. Korean wraps at any syllable, without a hyphen.
 func mayBeSplitKoreanWord(head, tail string) bool {
 	last := getLastRune(head)
-	return isWordCharacter(last) && isWordCharacter(getFirstRune(tail)) && (unicode.Is(unicode.Hangul, last) || isHangul(tail))
+	return (last >= utf8.RuneSelf && unicode.Is(unicode.Hangul, last) || isHangul(tail)) && isWordCharacter(last) && isWordCharacter(getFirstRune(tail))
 }
 
 // continuesLeftward reports whether the last word of t continues in next, a run that ends where t starts. LibreOffice draws the
@@ -93,10 +93,12 @@ func (t *textLine) continuesLeftward(next *textLine) bool {
 // isSplitIdentifier reports whether head and tail together may be an address, a URL or a long number.
 func isSplitIdentifier(head, tail string) bool {
 	const minIdentifierBytes = 12
+	if len(head)+len(tail) < minIdentifierBytes || strings.ContainsRune(",;)", getLastRune(head)) {
+		return false
+	}
 	joined := head + tail
-	isNumber := strings.ContainsFunc(head, unicode.IsDigit) && strings.ContainsFunc(tail, unicode.IsDigit)
-	return len(joined) >= minIdentifierBytes && !strings.ContainsRune(",;)", getLastRune(head)) &&
-		(isNumber || strings.Contains(joined, "@") || strings.Contains(joined, "://"))
+	return strings.ContainsFunc(head, unicode.IsDigit) && strings.ContainsFunc(tail, unicode.IsDigit) ||
+		strings.Contains(joined, "@") || strings.Contains(joined, "://")
 }
 
 func getLastRune(text string) rune {
@@ -106,6 +108,9 @@ func getLastRune(text string) rune {
 
 // cutFinalHyphen returns text without the hyphen after its last letter, or unchanged.
 func cutFinalHyphen(text string) (stem string, hasHyphen bool) {
+	if text == "" || text[len(text)-1] > '-' && text[len(text)-1] < utf8.RuneSelf {
+		return text, false
+	}
 	stem = strings.TrimRight(text, "-‐"+markerOptionalHyphen+markerSoftHyphen)
 	if stem == text || !unicode.In(getLastRune(stem), unicode.Letter, unicode.Mark) {
 		return text, false

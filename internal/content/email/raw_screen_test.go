@@ -22,7 +22,7 @@ import (
 
 func newTermFilter(operator query.Operator, term string) query.Filter {
 	var operands []query.Filter
-	for _, name := range strings.Fields("text links subject from_name to_name other_parties_name from to other_parties thread message_id") {
+	for name := range strings.FieldsSeq("text links subject from_name to_name other_parties_name from to other_parties thread message_id") {
 		predicate := query.Predicate{Field: name, Type: query.Text, Operator: operator, Value: term, IsLenient: true, IgnoresAccents: true}
 		if !strings.HasSuffix(name, NameSuffix) && !slices.Contains([]string{FieldText, FieldLinks, FieldSubject}, name) {
 			predicate.Type = query.Keyword

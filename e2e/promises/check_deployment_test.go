@@ -81,7 +81,8 @@ func (c *checker) checkRate(s *source) {
 func (c *checker) checkConcurrency(s *source) {
 	var inFlight []sourceRequest
 	for _, request := range s.requests {
-		isDuringFault := slices.ContainsFunc(c.nodeFaults, request.overlaps) || s.isBehindGateway && s.hasOutage(request.interval, api.SourceUnreachable)
+		isDuringFault := slices.ContainsFunc(c.nodeFaults, request.overlaps) ||
+			s.isBehindGateway && (s.hasOutage(request.interval, api.SourceUnreachable) || slices.ContainsFunc(c.replicaFaults, request.overlaps))
 		if request.isCanceled && (isDuringFault || s.usesHTTP2) {
 			continue
 		}

@@ -34,7 +34,7 @@ type checker struct {
 	violations map[promise][]string
 	reported   map[string]bool
 
-	keyRotations, catalogChanges []interval
+	keyRotations, catalogChanges, replicaFaults []interval
 	// nodeFaults holds the periods in which a node was failing, starting, reloading or cut off.
 	nodeFaults   []interval
 	states       map[*exchange]*pageState

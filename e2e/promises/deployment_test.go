@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -37,14 +38,18 @@ type deployment struct {
 	keyRotations []interval
 	// catalogChanges holds the periods in which the nodes had different catalogs, or lacked some of the sources.
 	catalogChanges []interval
+	// replicaFaults holds the periods in which one replica of each site was failing.
+	replicaFaults []interval
 }
 
 type site struct {
 	replicas []*cluster.Process
 	// proxies is parallel to replicas, or empty if the nodes reach those directly.
 	proxies []*peerProxy
-	sources []*source
-	entries []map[string]any
+	// hasPeers makes the replicas share the limits of their sources through proxies. Otherwise each has an equal part.
+	hasPeers bool
+	sources  []*source
+	entries  []map[string]any
 }
 
 func newDeployment(t *testing.T) *deployment {
@@ -79,14 +84,11 @@ func (d *deployment) startMixedFederation(t *testing.T, random *rand.Rand) {
 }
 
 func (d *deployment) startNodes(t *testing.T, entries []map[string]any) {
-	var peers []string
 	for range nodeCount {
-		proxy := listenForPeers(t)
-		d.peerProxies = append(d.peerProxies, proxy)
-		peers = append(peers, proxy.listener.Addr().String())
+		d.peerProxies = append(d.peerProxies, listenForPeers(t))
 	}
 	d.nodes = d.startCluster(t, nodeCount, map[string]any{
-		"sources": entries, "peers": peers, "log_level": "debug", "slow_page_threshold": "1ms", "audit_log": "stdout",
+		"sources": entries, "peers": listAddresses(d.peerProxies), "log_level": "debug", "slow_page_threshold": "1ms", "audit_log": "stdout",
 	})
 	for index, node := range d.nodes.Engines {
 		go d.peerProxies[index].acceptConnections(t.Context(), node.Address)
@@ -114,7 +116,13 @@ func (s *site) addSource(added *source, entry map[string]any) {
 func (d *deployment) startSites(t *testing.T, replicaCount int) (entries []map[string]any) {
 	gateways := d.startCluster(t, 0, nil)
 	for index, started := range d.sites {
-		config, err := yaml.Marshal(map[string]any{"sources": started.entries, "log_level": "debug"})
+		settings := map[string]any{"sources": started.entries, "log_level": "debug"}
+		if started.hasPeers {
+			settings["peers"], settings["peer_key_file"] = listAddresses(started.proxies), filepath.Join(t.TempDir(), "peer.key")
+			key, err := exec.CommandContext(t.Context(), d.binaryPath, "keygen").Output()
+			require.NoError(t, errors.Join(err, os.WriteFile(settings["peer_key_file"].(string), key, 0o600)))
+		}
+		config, err := yaml.Marshal(settings)
 		require.NoError(t, err)
 		configPath := filepath.Join(gateways.Directory, fmt.Sprintf("site-%d.yaml", index))
 		require.NoError(t, os.WriteFile(configPath, config, 0o600))

@@ -33,6 +33,13 @@ func listenForPeers(t *testing.T) *peerProxy {
 	return &peerProxy{listener: listener}
 }
 
+func listAddresses(proxies []*peerProxy) (addresses []string) {
+	for _, proxy := range proxies {
+		addresses = append(addresses, proxy.listener.Addr().String())
+	}
+	return addresses
+}
+
 func (p *peerProxy) acceptConnections(ctx context.Context, nodeAddress string) {
 	for {
 		peer, err := p.listener.Accept()

@@ -81,7 +81,7 @@ func checkScenario(t *testing.T, checked scenario) {
 	tasks.Wait()
 
 	c.keyRotations = d.keyRotations
-	c.catalogChanges = d.catalogChanges
+	c.catalogChanges, c.replicaFaults = d.catalogChanges, d.replicaFaults
 	c.nodeFaults = slices.Concat(d.ownerChanges, d.partitions)
 	for _, finished := range clients {
 		c.checkHistory(finished.history)

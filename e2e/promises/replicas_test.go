@@ -13,21 +13,24 @@ import (
 
 // The fault of one replica is no outage, so a page that names a source because of it is a violation.
 func TestPromisesHoldWhileGatewayReplicasFail(t *testing.T) {
-	checkScenario(t, scenario{start: (*deployment).startReplicatedSites, drawSearches: drawSearches, listFaults: (*deployment).listReplicaFaults})
+	checkScenario(t, scenario{
+		start: (*deployment).startReplicatedSites, drawSearches: drawSearches, listFaults: (*deployment).listReplicaFaults,
+		requiredEvidence: []string{"source limits: requests"},
+	})
 }
 
 // startReplicatedSites starts sources of every kind, all of them behind gateways.
 func (d *deployment) startReplicatedSites(t *testing.T, random *rand.Rand) {
 	const siteCount = 3
-	for range siteCount {
-		d.sites = append(d.sites, &site{proxies: []*peerProxy{listenForPeers(t), listenForPeers(t)}})
+	for index := range siteCount {
+		d.sites = append(d.sites, &site{proxies: []*peerProxy{listenForPeers(t), listenForPeers(t)}, hasPeers: index > 0})
 	}
 	for index := range sourceCount {
 		settings := drawSettings(random, index)
-		settings.isBehindGateway, settings.limits = true, limits{}
+		settings.isBehindGateway = true
 		added := newSource(random, settings)
 		d.sources = append(d.sources, added)
-		d.sites[random.IntN(siteCount)].addSource(added, added.startServer(t))
+		d.sites[index%siteCount].addSource(added, added.startServer(t))
 	}
 	d.startNodes(t, d.startSites(t, 2))
 }
@@ -39,7 +42,10 @@ func (d *deployment) listReplicaFaults(ctx context.Context, random *rand.Rand) (
 			for _, failing := range d.sites {
 				replicas = append(replicas, drawOne(random, failing.replicas...))
 			}
-			return failProcesses(ctx, fault, replicas)
+			start := time.Now()
+			err := failProcesses(ctx, fault, replicas)
+			d.replicaFaults = append(d.replicaFaults, interval{start, time.Now()})
+			return err
 		}, func() error {
 			return drawOne(random, d.sites...).injectOutage(ctx, fault)
 		})

@@ -53,7 +53,8 @@ type Link struct {
 	id string
 	// maxWriteInterval is the longest time between two writes of a reply.
 	maxWriteInterval time.Duration
-	// selectShape is replaced by a benchmark.
+	// A benchmark replaces maxSpacing and selectShape.
+	maxSpacing  time.Duration
 	selectShape func(requestBytes int, reply replySize, needsParity bool) Shape
 	ctx         context.Context //nolint:containedctx // It ends the maintenance and the probes at Close.
 	cancel      context.CancelFunc
@@ -87,7 +88,7 @@ type Server struct {
 
 // NewLink returns a link without servers. Each must begin a reply at once, and then write at least once in each maxWriteInterval.
 func NewLink(maxWriteInterval time.Duration) *Link {
-	l := &Link{id: rand.Text(), maxWriteInterval: maxWriteInterval, selectShape: selectShape}
+	l := &Link{id: rand.Text(), maxWriteInterval: maxWriteInterval, maxSpacing: maxSpacing, selectShape: selectShape}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
@@ -151,7 +152,11 @@ func (s *Server) planRequest(request *Request) (first reference, neededCount int
 	}
 	s.stripeCount += shape.countStripes()
 	l.path.countStripedReply()
-	return reference{id: rand.Text(), shape: shape, flushDelay: l.path.getFlushDelay()}, count
+	first = reference{id: rand.Text(), shape: shape, flushDelay: l.path.getFlushDelay()}
+	if shape.ParityCount > 0 {
+		first.spacing = min(first.flushDelay/time.Duration(shape.countStripes()-1), l.maxSpacing).Round(time.Millisecond)
+	}
+	return first, count
 }
 
 // growPool asks for the connections of the recent peak and of one more reply, and returns how many are open. It requires the mutex.

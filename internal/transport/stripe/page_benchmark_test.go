@@ -16,6 +16,7 @@ import (
 
 var (
 	design            = flag.String("design", "stripes", "whole, copies or stripes")
+	spacing           = flag.Duration("spacing", maxSpacing, "greatest time between two stripes")
 	nodeCount         = flag.Int("nodes", 1, "number of nodes")
 	pagesPerSecond    = flag.Float64("rate", 100, "pages a second of each node")
 	minReplyBytes     = flag.Int("min-reply", 3<<10, "least size of a reply")
@@ -104,7 +105,7 @@ func BenchmarkPage(b *testing.B) {
 		servers = append(servers, server)
 		for index := range driver.clientsByNode {
 			client := newTestClient(b, server.Server)
-			client.link.selectShape = selectorByDesign[*design]
+			client.link.selectShape, client.link.maxSpacing = selectorByDesign[*design], *spacing
 			driver.clientsByNode[index] = append(driver.clientsByNode[index], client)
 		}
 	}

@@ -29,8 +29,8 @@ const (
 	// maxStripeCountHeader, in the response to a probe, bounds the stripes that the client may have in flight.
 	maxStripeCountHeader   = "Fedsearch-Max-Stripes"
 	minIDBytes, maxIDBytes = 16, 64
-	// maxFlushDelay bounds reference.flushDelay.
-	maxFlushDelay = 50 * time.Millisecond
+	// These bound the fields of a reference.
+	maxFlushDelay, maxSpacing = 50 * time.Millisecond, 4 * time.Millisecond
 )
 
 // Shape says into how many stripes a reply is divided, and how many are added.
@@ -72,6 +72,8 @@ type reference struct {
 	index int
 	// flushDelay is how long the server may gather writes into a block, which takes a packet on every connection.
 	flushDelay time.Duration
+	// spacing separates the packets of consecutive stripes, in both directions, so that a brief outage hits few.
+	spacing time.Duration
 	// isProbe asks only for the headers of the server. id then identifies the client, and the other fields are zero.
 	isProbe bool
 }
@@ -80,7 +82,8 @@ func (r reference) formatQuery() string {
 	if r.isProbe {
 		return "id=" + r.id + "&probe"
 	}
-	return fmt.Sprintf("id=%s&k=%d&m=%d&i=%d&d=%d", r.id, r.shape.DataCount, r.shape.ParityCount, r.index, r.flushDelay.Milliseconds())
+	return fmt.Sprintf("id=%s&k=%d&m=%d&i=%d&d=%d&s=%d",
+		r.id, r.shape.DataCount, r.shape.ParityCount, r.index, r.flushDelay.Milliseconds(), r.spacing.Milliseconds())
 }
 
 // parseReference is the inverse of formatQuery.
@@ -102,6 +105,7 @@ func parseReference(query string) (parsed reference, err error) {
 	parsed.shape = Shape{DataCount: parseNumber("k", 1, maxDataCount), ParityCount: parseNumber("m", 0, maxParityCount)}
 	parsed.index = parseNumber("i", 0, parsed.shape.countStripes()-1)
 	parsed.flushDelay = time.Duration(parseNumber("d", 0, int(maxFlushDelay.Milliseconds()))) * time.Millisecond
+	parsed.spacing = time.Duration(parseNumber("s", 0, int(maxSpacing.Milliseconds()))) * time.Millisecond
 	return parsed, err
 }
 

@@ -25,8 +25,8 @@ const (
 
 // sharedReply is the http.ResponseWriter of one execution.
 type sharedReply struct {
-	shape      Shape
-	flushDelay time.Duration
+	shape               Shape
+	flushDelay, spacing time.Duration
 	// ctx ends when the stripes that remain cannot deliver the reply.
 	ctx       context.Context //nolint:containedctx // A reply lives for one request.
 	cancel    context.CancelFunc
@@ -50,12 +50,15 @@ type sharedReply struct {
 }
 
 type stripeQueue struct {
+	// dueTime is when the first of the unsent bytes may be sent.
+	dueTime                      time.Time
 	unsent                       []byte
 	isJoined, hasLeft, isDropped bool
 }
 
 func newSharedReply(ctx context.Context, asked reference) *sharedReply {
-	r := &sharedReply{shape: asked.shape, flushDelay: asked.flushDelay, header: http.Header{}, stripes: make([]stripeQueue, asked.shape.countStripes())}
+	r := &sharedReply{shape: asked.shape, flushDelay: asked.flushDelay, spacing: asked.spacing, header: http.Header{}}
+	r.stripes = make([]stripeQueue, asked.shape.countStripes())
 	r.changed.L = &r.mutex
 	r.ctx, r.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	r.joinTimer = time.AfterFunc(joinTimeout, func() {
@@ -145,7 +148,11 @@ func (r *sharedReply) FlushError() error {
 func (r *sharedReply) queueBlock(isLast bool) {
 	shards := r.shape.encodeBlock(r.block)
 	for index := range r.stripes {
-		switch queue := &r.stripes[index]; {
+		queue := &r.stripes[index]
+		if len(queue.unsent) == 0 && r.spacing > 0 {
+			queue.dueTime = time.Now().Add(time.Duration(index) * r.spacing)
+		}
+		switch {
 		case queue.isDropped:
 		case len(queue.unsent) >= maxLagBytes:
 			r.dropStripe(queue)
@@ -226,6 +233,11 @@ func (r *sharedReply) sendStripe(ctx context.Context, writer http.ResponseWriter
 		for len(queue.unsent) == 0 && !r.hasEnded && !queue.isDropped && r.ctx.Err() == nil {
 			r.changed.Wait()
 		}
+		if delay := time.Until(queue.dueTime); delay > 0 {
+			r.mutex.Unlock()
+			time.Sleep(delay)
+			r.mutex.Lock()
+		}
 		data, hasEnded := queue.unsent, r.hasEnded
 		// The end of the handler flushes the last bytes, in one packet with the end of the body.
 		shouldFlush := !hasEnded || isExecutor && r.joinedCount < len(r.stripes)
@@ -282,7 +294,7 @@ func (r *sharedReply) dropUnjoinedStripes() {
 		r.changed.Wait()
 	}
 	if r.joinedCount < len(r.stripes) {
-		defer time.AfterFunc(joinGrace, func() {
+		defer time.AfterFunc(joinGrace+time.Duration(len(r.stripes))*r.spacing, func() {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.abandon()

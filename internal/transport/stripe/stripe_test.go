@@ -30,6 +30,7 @@ func startLocalServer(t *testing.T, hasTLS bool) (*testServer, *testClient) {
 // fetchStripes is fetchReply in stripes of shape, whatever the link has seen.
 func (c *testClient) fetchStripes(ctx context.Context, shape Shape, body []byte) ([]byte, error) {
 	first := reference{id: generateID() + generateID() + generateID(), shape: shape, flushDelay: time.Millisecond}
+	first.spacing = time.Duration(shape.ParityCount%2) * time.Millisecond
 	response, err := c.sendStripes(ctx, &Request{Header: http.Header{}, Body: body, Weight: 1}, first, 0)
 	if err != nil {
 		return nil, err
@@ -268,7 +269,7 @@ func TestShapeStaysWithinItsCost(t *testing.T) {
 
 func FuzzParseReference(f *testing.F) {
 	f.Add(reference{id: "0123456789abcdef", shape: Shape{5, 2}, index: 6, flushDelay: maxFlushDelay}.formatQuery())
-	f.Add("id=0123456789abcdef&k=1&m=0&i=1&d=0")
+	f.Add("id=0123456789abcdef&k=1&m=0&i=1&d=0&s=0")
 	f.Fuzz(func(t *testing.T, query string) {
 		if parsed, err := parseReference(query); err == nil && !parsed.isProbe {
 			require.Len(t, parsed.shape.encodeBlock([]byte(query)), parsed.shape.countStripes())

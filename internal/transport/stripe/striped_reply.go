@@ -33,6 +33,7 @@ func (s *Server) sendStripes(ctx context.Context, request *Request, first refere
 		go func() {
 			asked := first
 			asked.index = index
+			time.Sleep(time.Duration(index) * first.spacing)
 			r.receiveStripe(stripeContext, asked)
 			if r.remainingCount.Add(-1) == 0 {
 				stopAbort()

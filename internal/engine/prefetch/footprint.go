@@ -3,8 +3,10 @@ package prefetch
 import "github.com/fedsearch/fedsearch/internal/engine/stream"
 
 const (
-	// requestOverheadBytes is two stacks of 8 KiB and the state of a stream and its request.
+	// requestOverheadBytes is the state of a stream and its request, and a stack of 8 KiB, which TLS or a decompressor doubles.
 	requestOverheadBytes = 24 << 10
+	// sharedRequestOverheadBytes is the state of a stream that joins another's request to their site.
+	sharedRequestOverheadBytes = 4 << 10
 	// largeReplyOverheadBytes is the buffers and the decompressor of a reply that takes many reads, as one of largeReplyBytes does.
 	largeReplyOverheadBytes = 64 << 10
 	largeReplyBytes         = 32 << 10
@@ -20,6 +22,15 @@ type Footprint struct {
 	RowSize *RowSize
 	// RowsPerMatch is the expected number of rows for each match.
 	RowsPerMatch float64
+	// sharesRequest is true if an earlier source of the page is at the same site.
+	sharesRequest bool
+}
+
+func (f Footprint) getOverheadBytes() int64 {
+	if f.sharesRequest {
+		return sharedRequestOverheadBytes
+	}
+	return requestOverheadBytes
 }
 
 // cost is what reading some rows takes.
@@ -39,7 +50,7 @@ func (c cost) isScan() bool {
 func (f Footprint) estimateCost(rowCount int64) cost {
 	rowBytes := f.RowSize.GetBytes()
 	matchCount := min(int64(float64(rowCount)/f.RowsPerMatch)+1, rowCount)
-	heldBytes := requestOverheadBytes + rowCount*stream.RowOverheadBytes + matchCount*(rowBytes+stream.MatchOverheadBytes)
+	heldBytes := f.getOverheadBytes() + rowCount*stream.RowOverheadBytes + matchCount*(rowBytes+stream.MatchOverheadBytes)
 	if rowCount*rowBytes >= largeReplyBytes {
 		heldBytes += largeReplyOverheadBytes
 	}

@@ -61,6 +61,8 @@ type Prefetcher struct {
 	cancel  context.CancelFunc
 	// dispatcher sends the demands of the sources behind gateways.
 	dispatcher *site.Dispatcher
+	// siteClients lists the sites of the sources with a demand.
+	siteClients []site.Client
 	// workers is indexed by source. demanded lists the workers in the order of their first demands.
 	workers, demanded []*worker
 	// slowestLatency is the greatest typical latency of the sources that the first forecast asked.

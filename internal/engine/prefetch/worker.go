@@ -3,6 +3,7 @@ package prefetch
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -37,7 +38,8 @@ type worker struct {
 	index int
 	Source
 	stream batchSource
-	// remote is stream if the source is behind a gateway, and otherwise nil.
+	// member and remote, which is stream, are nil unless the source is behind a gateway.
+	member *site.Member
 	remote *site.Reader
 	// needed is closed when the merge first waits for this source.
 	needed chan struct{}
@@ -78,6 +80,13 @@ func newWorker(prefetcher *Prefetcher, index int) *worker {
 	var err *source.Error
 	if created.Source, err = prefetcher.options.OpenSource(index); err != nil {
 		created.failure = err
+		return created
+	}
+	// The streams of an export advance independently, so each may have a request of its own.
+	if created.member = site.FindMember(created.Definition.Connector); created.member != nil && !prefetcher.options.IsExport {
+		if created.sharesRequest = slices.Contains(prefetcher.siteClients, created.member.Client); !created.sharesRequest {
+			prefetcher.siteClients = append(prefetcher.siteClients, created.member.Client)
+		}
 	}
 	return created
 }
@@ -94,7 +103,7 @@ func (w *worker) openStream() {
 	}
 	switch {
 	case w.failure != nil:
-	case site.FindMember(w.Definition.Connector) != nil:
+	case w.member != nil:
 		w.remote = prefetcher.dispatcher.NewReader(site.ReaderOptions{
 			Definition: w.Definition, Start: w.Start, Account: w, Waker: w,
 			Policy: w.Policy, HasTimedOut: w.HasTimedOut, Profile: profile.FromContext(w.ctx),
@@ -163,7 +172,7 @@ func (w *worker) beginStep() (demand iterator.Demand, hasStep bool) {
 		return iterator.Demand{}, false
 	}
 	w.stepBytes = held
-	w.creditBytes = held - requestOverheadBytes
+	w.creditBytes = held - w.getOverheadBytes()
 	w.class = w.selectClass(step)
 	if w.remote != nil {
 		w.remote.Prepare(demand, w.class)
@@ -217,7 +226,7 @@ func (w *worker) Wake() { w.run() }
 func (w *worker) finishStep(batch *iterator.Batch, err error) (hasStep bool) {
 	w.prefetcher.mutex.Lock()
 	defer w.prefetcher.mutex.Unlock()
-	w.prefetcher.usage.Free(w.creditBytes + requestOverheadBytes)
+	w.prefetcher.usage.Free(w.creditBytes + w.getOverheadBytes())
 	w.stepBytes = 0
 	w.creditBytes = 0
 	if batch != nil {

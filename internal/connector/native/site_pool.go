@@ -89,7 +89,7 @@ func acquireSiteClient(settings *config.Source, environment source.Environment, 
 // addStripeServer gives the stripes connections of their own, since those of HTTP/2 would share a congestion window and its losses.
 func addStripeServer(link *stripe.Link, shared *endpoint, address *url.URL) *stripe.Server {
 	exclusive, stripeURL := *shared, address.JoinPath(GatewayStripePath)
-	exclusive.client = shared.client.NewHTTP1Client()
+	exclusive.client = shared.client.NewHTTP1Client(address.JoinPath("healthz"))
 	return link.AddServer(exclusive.client, func(ctx context.Context, query string, header http.Header, body []byte) (*http.Response, error) {
 		target := *stripeURL
 		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+query, "&")

@@ -71,6 +71,8 @@ type Options struct {
 
 	// spareDials, if set, bounds the HTTP/1.1 dials for which no request waits.
 	spareDials *rate.Limiter
+	// primingURL, if set, gets a HEAD request on each such connection.
+	primingURL *url.URL
 	// requiresHTTP1 is shared by the pools of a client. It is true once the server has answered HTTP_1_1_REQUIRED.
 	requiresHTTP1 *atomic.Bool
 }

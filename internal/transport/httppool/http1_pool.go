@@ -222,6 +222,10 @@ func (p *http1Pool) addConnection() {
 	if errors.Is(err, errNegotiatedHTTP2) {
 		p.onNegotiatedHTTP2()
 	}
+	isPrimed := false
+	if err == nil {
+		isPrimed, err = p.primeSpare(socket)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialCount--
@@ -241,6 +245,9 @@ func (p *http1Pool) addConnection() {
 
 	p.openCount++
 	c := newConnection(p, socket)
+	if isPrimed {
+		c.prefixTime = time.Now()
+	}
 	c.mayBeStale = p.waiters.Len() == 0
 	if c.mayBeStale {
 		p.idle = slices.Insert(p.idle, 0, c)

@@ -51,8 +51,8 @@ func (r testRequest) generateReply() []byte {
 
 type testServer struct {
 	*httptest.Server
-	table                     atomic.Pointer[Table]
-	executionCount, dialCount atomic.Int64
+	table                                   atomic.Pointer[Table]
+	executionCount, dialCount, primingCount atomic.Int64
 	// intercept, if set, serves the requests for stripes in place of next.
 	intercept atomic.Pointer[func(writer http.ResponseWriter, request *http.Request, next http.HandlerFunc)]
 }
@@ -83,6 +83,8 @@ func (s *testServer) serveStripe(writer http.ResponseWriter, request *http.Reque
 
 func (s *testServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch intercept := s.intercept.Load(); {
+	case request.Method == http.MethodHead:
+		s.primingCount.Add(1)
 	case request.URL.Path != "/stripe":
 		s.execute(writer, request)
 	case intercept != nil:
@@ -118,7 +120,7 @@ type testClient struct {
 }
 
 func newTestClient(t testing.TB, server *httptest.Server) *testClient {
-	address, err := url.Parse(server.URL)
+	address, err := url.Parse(server.URL + "/")
 	require.NoError(t, err)
 	options := httppool.Options{URL: address, WarmConnections: 12, MaxConnections: 8192}
 	if server.TLS != nil {
@@ -127,7 +129,7 @@ func newTestClient(t testing.TB, server *httptest.Server) *testClient {
 	}
 	c := &testClient{wholePool: httppool.New(options), address: address}
 	go c.wholePool.KeepWarm(t.Context())
-	link, pool := NewLink(200*time.Millisecond), c.wholePool.NewHTTP1Client()
+	link, pool := NewLink(200*time.Millisecond), c.wholePool.NewHTTP1Client(address.JoinPath("healthz"))
 	c.Server = link.AddServer(pool, func(ctx context.Context, query string, header http.Header, body []byte) (*http.Response, error) {
 		return c.postBody(ctx, pool, "/stripe", query, header, body)
 	})

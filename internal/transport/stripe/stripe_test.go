@@ -29,6 +29,8 @@ func startLocalServer(t *testing.T, hasTLS bool) (*testServer, *testClient) {
 
 // fetchStripes is fetchReply in stripes of shape, whatever the link has seen.
 func (c *testClient) fetchStripes(ctx context.Context, shape Shape, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, testTimeout)
+	defer cancel()
 	first := reference{id: generateID() + generateID() + generateID(), shape: shape, flushDelay: time.Millisecond}
 	first.spacing = time.Duration(shape.ParityCount%2) * time.Millisecond
 	response, err := c.sendStripes(ctx, &Request{Header: http.Header{}, Body: body, Weight: 1}, first, 0)
@@ -216,6 +218,14 @@ func TestCleanLinkOpensNoConnectionForStripes(t *testing.T) {
 		require.NoError(t, client.fetchReply(t, testRequest{byteCount: 50_000, writeCount: 2}))
 	}
 	assert.Zero(t, client.pool.ExpectDemand(0))
+}
+
+func TestSpareConnectionsHaveHadARequest(t *testing.T) {
+	t.Parallel()
+	server, client := startLocalServer(t, true)
+	go client.pool.KeepWarm(t.Context())
+	require.Eventually(t, func() bool { return client.pool.ExpectDemand(10) >= 10 }, testTimeout, pollInterval)
+	assert.GreaterOrEqual(t, server.primingCount.Load(), int64(10))
 }
 
 func TestBalancerThatSeparatesStripesFailsNoReply(t *testing.T) {

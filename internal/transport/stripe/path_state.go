@@ -72,7 +72,8 @@ func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
 	if now.Before(s.suspensionEndTime) {
 		return false, false
 	}
-	return s.parityReplyCount > 0, s.parityReplyCount > 0 || s.dividedReplyCount > 0 || now.Before(s.divisionEndTime)
+	hasSlowStart := (s.dividedReplyCount > 0 || now.Before(s.divisionEndTime)) && s.roundTrip >= minRoundTrip
+	return s.parityReplyCount > 0, s.parityReplyCount > 0 || hasSlowStart
 }
 
 // getFlushDelay returns what a reply can wait for further writes without a noticeable cost.

@@ -214,6 +214,7 @@ func TestCleanLinkOpensNoConnectionForStripes(t *testing.T) {
 	t.Parallel()
 	server, client := startLocalServer(t, false)
 	server.intercept.Store(new(func(http.ResponseWriter, *http.Request, http.HandlerFunc) { t.Error("a stripe was requested") }))
+	client.link.path.addRoundTrip(time.Millisecond, time.Now()) // On a busy machine, the first reply could suggest a distant server.
 	for range 50 {
 		require.NoError(t, client.fetchReply(t, testRequest{byteCount: 50_000, writeCount: 2}))
 	}

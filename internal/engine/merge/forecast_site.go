@@ -87,6 +87,9 @@ func (w *Walk) widenSiteDemand(index int, demand iterator.Demand) iterator.Deman
 		demand.MinMatchCount = demand.MinRowCount
 		demand.MaxRowCount = max(rejectedRowFactor*demand.MinRowCount, int64(w.plan.Sources[index].Window))
 	}
+	if w.plan.Sources[index].IsFiltered && w.isSlotless != nil && w.isSlotless[index] && w.plan.HasWindow { // It reads its first turn.
+		demand.MinMatchCount, demand.MaxRowCount = 1, int64(w.plan.Sources[index].Window)
+	}
 	if planned := w.plan.Sources[index]; w.missCount > 0 && planned.IsFiltered && !planned.HasTightQuota {
 		demand.MinRowCount *= missedRowFactor
 	}

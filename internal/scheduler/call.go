@@ -40,6 +40,8 @@ type Call struct {
 	HasTimedOut bool
 	// Slack is the page's slowest expected latency minus this source's: how long a hedge can wait for free.
 	Slack time.Duration
+	// MinHedgeDelay, if positive, replaces the least delay of a late hedge, for a source on a local network.
+	MinHedgeDelay time.Duration
 	// IsLocal keeps the read from Policy.Router: this node schedules it.
 	IsLocal bool
 	// IsLastAttempt forbids retries and hedges, because the read is one attempt of another node's read.

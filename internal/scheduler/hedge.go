@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -46,7 +47,7 @@ func (r *read) planHedge() hedgePlan {
 	p.hedgeBudget.deposit()
 	p.spuriousHedgeBudget.deposit()
 
-	overdue := max(estimate.Median+max(estimate.Median/10, 4*estimate.Spread), minOverdueDelay)
+	overdue := max(estimate.Median+max(estimate.Median/10, 4*estimate.Spread), cmp.Or(r.call.MinHedgeDelay, minOverdueDelay))
 	// A late hedge ends overdue-Slack after the page's slowest reply. A fifth of the page's latency is tolerated.
 	isCostly := r.call.IsBulk() || r.call.expectsLargeReply()
 	isEarly := p.hedging == config.HedgingEarly && !isCostly && overdue-r.call.Slack > (estimate.Median+r.call.Slack)/5

@@ -62,6 +62,18 @@ func (d *Dispatcher) addPending(reader *Reader) {
 	}
 }
 
+// estimateLatency returns the least known latency of readers, which share a site, or zero.
+func estimateLatency(readers []*Reader) (least time.Duration) {
+	for _, reader := range readers {
+		if policy := reader.options.Policy; policy != nil {
+			if latency := policy.GetLatency(); latency > 0 && (least == 0 || latency < least) {
+				least = latency
+			}
+		}
+	}
+	return least
+}
+
 // Flush sends the prepared demands, and does not wait for their replies.
 func (d *Dispatcher) Flush() {
 	d.mutex.Lock()
@@ -75,10 +87,15 @@ func (d *Dispatcher) Flush() {
 		readersByClient[reader.member.Client] = append(readersByClient[reader.member.Client], reader)
 	}
 	d.pending = nil
-	callerHash := xxh3.HashString(d.options.CallerID) // A site does not learn who searches it.
+	// A site does not learn who searches it.
+	template := Request{CallerHash: xxh3.HashString(d.options.CallerID), AllowIncomplete: d.options.AllowIncomplete}
 	for _, siteReaders := range readersByClient {
+		template.PageLatency = max(template.PageLatency, estimateLatency(siteReaders))
+	}
+	for _, siteReaders := range readersByClient {
+		template.Latency = estimateLatency(siteReaders)
 		for readers := range slices.Chunk(siteReaders, MaxStreamCount) {
-			go serveReaders(d.ctx, Request{CallerHash: callerHash, AllowIncomplete: d.options.AllowIncomplete}, readers)
+			go serveReaders(d.ctx, template, readers)
 		}
 	}
 }

@@ -58,6 +58,8 @@ type Request struct {
 	AllowIncomplete bool
 	// Timeout, if positive, bounds the silence of a source, as the gateway's own source_timeout does.
 	Timeout time.Duration
+	// PageLatency is the usual time to the slowest site that the flush asks, and Latency that to this one. Either is zero if unknown.
+	PageLatency, Latency time.Duration
 	// NeedsScopes asks for Frame.Scopes, for an export.
 	NeedsScopes bool
 	// AcceptsCompression lets the gateway compress frames.

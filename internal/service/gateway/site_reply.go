@@ -20,6 +20,9 @@ import (
 const (
 	// A site request leases siteLeaseBytes, and streamLeaseBytes for the goroutines and the parser of each stream.
 	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
+	// A page that takes minDistantLatency crosses a WAN. A hedge on the local network costs it far less than a slow request, and
+	// follows after localHedgeDelay unless the page waits for a more distant site anyway.
+	minDistantLatency, localHedgeDelay = 150 * time.Millisecond, 15 * time.Millisecond
 )
 
 // siteReply is the reply to one site.Request.
@@ -129,6 +132,9 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 		current.transport = transport{usage: usage, maxRetainedBytes: asked.MaxRetainedBytes, call: scheduler.Call{
 			Caller: callerID, Class: asked.Class, AllowIncomplete: request.AllowIncomplete, HasTimedOut: asked.HasTimedOut,
 		}}
+		if request.PageLatency >= minDistantLatency && asked.Class == scheduler.ClassPage {
+			current.call.MinHedgeDelay, current.call.Slack = localHedgeDelay, request.PageLatency-request.Latency
+		}
 		if current.upstream != nil {
 			current.policy, current.rowCost = current.upstream.policy, current.upstream.capabilities.RowCost
 		}

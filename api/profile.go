@@ -26,6 +26,23 @@ const (
 	CauseNode Cause = "node"
 )
 
+// RoundTripCause says why the first request to a source did not suffice.
+type RoundTripCause string
+
+// The causes of a further round trip.
+const (
+	// RoundTripForecast is a page that needs more rows of the source than it has asked for.
+	RoundTripForecast   RoundTripCause = "forecast"
+	RoundTripFullReply  RoundTripCause = "full_reply"
+	RoundTripShortReply RoundTripCause = "short_reply"
+	RoundTripEmptyReply RoundTripCause = "empty_reply"
+	// RoundTripShiftedOffset and RoundTripLostCursor are searches for the position.
+	RoundTripShiftedOffset RoundTripCause = "shifted_offset"
+	RoundTripLostCursor    RoundTripCause = "lost_cursor"
+	// RoundTripOther is a retry, or a request that joins two replies, obtains a cursor or checks the contract.
+	RoundTripOther RoundTripCause = "other"
+)
+
 // Profile says where the time of one page went. It differs between requests for the same page.
 type Profile struct {
 	DurationMS float64 `json:"duration_ms"`
@@ -45,6 +62,8 @@ type SourceProfile struct {
 	Requests int64 `json:"requests"`
 	// RoundTrips is the length of the longest sequence of requests that each started after the previous one had ended.
 	RoundTrips int64 `json:"round_trips"`
+	// RoundTripCause is empty if the page has waited for the source only once, from its start.
+	RoundTripCause RoundTripCause `json:"round_trip_cause,omitempty"`
 	// Rows counts the rows that the source sent, matching or not.
 	Rows  int64 `json:"rows"`
 	Bytes int64 `json:"bytes"`

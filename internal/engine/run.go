@@ -55,24 +55,14 @@ func (w *openedWalk) start(ctx context.Context, options merge.Options) (*walkRun
 
 // openStreams returns the reader of the walk's sources from the token's positions, and the prefetcher behind it.
 func (w *openedWalk) openStreams(ctx context.Context, options merge.Options) (*prefetch.Prefetcher, iterator.BatchReader) {
+	if options.ReadAhead == 0 {
+		w.token.Plan.ReadSourceCount = w.token.State.EstimateReadSources(w.token.Plan.Order, w.token.PageSize)
+	}
 	prefetcher := prefetch.New(ctx, prefetch.Options{
 		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), OpenSource: w.openSource, SourceNames: w.sourceNames,
 		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0, PlanObserver: w.caller.PlanObserver,
 	})
 	return prefetcher, &profiledReader{BatchReader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}
-}
-
-// profiledReader records how long the merge waits for each source.
-type profiledReader struct {
-	iterator.BatchReader
-	recorder *profile.Page
-	sources  []plan.Source
-}
-
-// ReadBatch implements iterator.BatchReader.
-func (r *profiledReader) ReadBatch(index int) (batch *iterator.Batch, err error) {
-	r.recorder.RecordBlocked(r.sources[index].Name, func() { batch, err = r.BatchReader.ReadBatch(index) })
-	return batch, err
 }
 
 func (r *walkRun) startMerge(reader iterator.BatchReader, options merge.Options) {

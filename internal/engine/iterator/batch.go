@@ -28,6 +28,8 @@ type Batch struct {
 	// IsStalled is true if the Hint at the end of the batch holds progress that its Position does not, as in a search
 	// or after empty replies.
 	IsStalled bool
+	// IsShort is true if the reply had fewer rows than its limit, although others follow.
+	IsShort bool
 	// IsPipelined is true if the read did not wait for the previous reply, and so cost no round trip.
 	IsPipelined bool
 	// IsUnverified is true if nothing proves that no unread row precedes the batch.

@@ -325,6 +325,7 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 		r.attempts, r.hasNewRows = attempts{lastRead: read}, true
 		r.recordRunStart(end)
 	}
+	batch.IsShort = len(reply.Rows) < reply.Limit && reply.NextCursor.Valid
 	isReplyEnd := end == len(rows) && found.end == 0
 	if batch.IsLast = isReplyEnd && !reply.NextCursor.Valid; !isReplyEnd || !r.repeatShortRead(read) {
 		if r.selectFallback(FallbackCauseCount); isReplyEnd {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
@@ -21,7 +22,7 @@ const DensityWidth = 2
 // densityClasses holds, for each Density but zero, the greatest number of such rows and the matches to ask for, both as
 // shares of the page size.
 var densityClasses = [1 << DensityWidth]struct{ maxShare, requestedShare float64 }{
-	{math.Inf(1), 1}, {0.12, 0.31}, {0.03, 0.13}, {0.008, 0.05},
+	{math.Inf(1), 1}, {0.12, 0.24}, {0.03, 0.08}, {0.008, 0.02},
 }
 
 const (
@@ -139,7 +140,7 @@ func (m *timeMerge) storeDensities() {
 
 // estimateRowsWithin returns the expected number of matches that follow the next one by at most span.
 func (i *input) estimateRowsWithin(span float64) float64 {
-	matches := i.batch.Matches[i.matchIndex:]
+	matches := i.batch.Matches[max(min(i.matchIndex, len(i.batch.Matches)-2), 0):] // Two matches give a rate.
 	if len(matches) < 2 {
 		return math.Inf(1)
 	}
@@ -159,4 +160,17 @@ func selectDensity(share float64) (density Density) {
 		density++
 	}
 	return density
+}
+
+// EstimateReadSources returns about the greatest number of sources that a page of pageSize rows reads from s.
+func (s *State) EstimateReadSources(order api.Order, pageSize int) int {
+	// minCount covers a window of the interleave.
+	const minCount, sourcesPerRow = 128, 2
+	count := sourcesPerRow * pageSize
+	for index := 0; index < len(s.Sources) && order != api.OrderInterleave; index++ {
+		if current := &s.Sources[index]; current.HasRemainingRows() && !current.HasHead {
+			count++
+		}
+	}
+	return min(max(count, minCount), len(s.Sources))
 }

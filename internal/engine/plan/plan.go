@@ -44,6 +44,8 @@ type Plan struct {
 	Sources []Source
 	// SlotBudget is the number of token bits that the sources' cursors share, or zero if all of them fit.
 	SlotBudget int
+	// ReadSourceCount, unless it is zero, is about the greatest number of sources that the request reads. A token does not hold it.
+	ReadSourceCount int
 
 	// splits memoizes splitQuery, so a Plan is not safe for concurrent use.
 	splits []split
@@ -249,7 +251,7 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 		definition.PinnedSchema, definition.GatewaySettings = planned.Schema, planned.GatewaySettings
 		definition.MaxContinuationBytes = iterator.GetMaxBytes(planned.Method, iterator.DetailFull, planned.MaxCursorBytes, planned.MaxIDBytes)
 	}
-	definition.SourceCount = len(p.Sources)
+	definition.SourceCount = cmp.Or(p.ReadSourceCount, len(p.Sources))
 	definition.HasTightQuota = planned.HasTightQuota
 	definition.MaxConcurrency = planned.MaxConcurrency
 	definition.Rules = stream.Rules{

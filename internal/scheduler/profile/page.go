@@ -66,6 +66,15 @@ func (p *Page) RecordBlocked(sourceName string, wait func()) {
 	}
 }
 
+// RecordRoundTripCause says why the page has waited for sourceName once more, unless an earlier call has.
+func (p *Page) RecordRoundTripCause(sourceName string, cause api.RoundTripCause) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if source := p.sourcesByName[sourceName]; source != nil && source.roundTripCause == "" {
+		source.roundTripCause = cause
+	}
+}
+
 func (p *Page) measureUnqueuedTime() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -121,6 +130,9 @@ func (p *Page) describeSource(name string) api.SourceProfile {
 		ConnectMS: convertToMilliseconds(totals.ConnectTime),
 		WaitMS:    convertToMilliseconds(totals.WaitTime),
 		BlockedMS: convertToMilliseconds(source.blockedTime),
+	}
+	if described.RoundTripCause = source.roundTripCause; described.RoundTripCause == "" && described.RoundTrips > 1 {
+		described.RoundTripCause = api.RoundTripOther
 	}
 	source.mutex.Lock()
 	defer source.mutex.Unlock()

@@ -42,7 +42,7 @@ func TestParallelRequestsAreOneRoundTrip(t *testing.T) {
 		source.AddRows(5)
 	})
 	require.Equal(t, api.SourceProfile{
-		Source: "mail", Requests: 4, RoundTrips: 2, Rows: 5, Bytes: 7, QueueMS: 10, ConnectMS: 30, WaitMS: 170, Route: api.RouteDirect, BlockedMS: 210, EndMS: 210,
+		Source: "mail", Requests: 4, RoundTrips: 2, RoundTripCause: api.RoundTripOther, Rows: 5, Bytes: 7, QueueMS: 10, ConnectMS: 30, WaitMS: 170, Route: api.RouteDirect, BlockedMS: 210, EndMS: 210,
 	}, described.Sources[0])
 	require.Equal(t, api.CauseScan, described.Cause)
 }
@@ -61,7 +61,7 @@ func TestHopIsReplacedByTheWorkOfTheOwner(t *testing.T) {
 		span.EndHop(totals)
 	})
 	require.Equal(t, api.SourceProfile{
-		Source: "mail", Requests: 9, RoundTrips: 2, Bytes: 500, QueueMS: 1000, ConnectMS: 100, WaitMS: 200, Route: api.RouteOwner, BlockedMS: 1300, EndMS: 1300,
+		Source: "mail", Requests: 9, RoundTrips: 2, RoundTripCause: api.RoundTripOther, Bytes: 500, QueueMS: 1000, ConnectMS: 100, WaitMS: 200, Route: api.RouteOwner, BlockedMS: 1300, EndMS: 1300,
 	}, described.Sources[0])
 	require.Equal(t, api.CauseQueue, described.Cause)
 }

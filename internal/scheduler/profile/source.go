@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 // activity is what a page waits for at a source. While several overlap, the time counts for the greatest, so the
@@ -25,8 +27,9 @@ const (
 // Source records the work of one page at one source. The zero value is ready to use.
 type Source struct {
 	rowCount, byteCount atomic.Int64
-	// blockedTime is guarded by the mutex of the Page.
-	blockedTime time.Duration
+	// blockedTime and roundTripCause are guarded by the mutex of the Page.
+	blockedTime    time.Duration
+	roundTripCause api.RoundTripCause
 
 	mutex sync.Mutex
 	// startTime is the start of the first span. durations covers the time from then to updateTime.

@@ -302,6 +302,7 @@ func TestResumeOfManySourcesAsksFewOfThemOnce(t *testing.T) {
 		"70% matchless": {sourceCount: 1000, rowCount: rowCount, matchlessShare: 0.7},
 		"30% dates":     {sourceCount: 1000, rowCount: rowCount, datedShare: 0.3},
 		"10% scanned":   {sourceCount: 1000, rowCount: rowCount, scannedShare: 0.1},
+		"sort keys":     {sourceCount: 1000, rowCount: rowCount, matchlessShare: 0.1, suppliesSortKeys: true},
 		"20 sequential": {sourceCount: 1000, rowCount: rowCount, sequentialCount: 20},
 	} {
 		for _, order := range allOrders[:2] {

@@ -26,7 +26,7 @@ type federationShape struct {
 	// have only dates, and that start with rows without a time.
 	sequentialCount                                         int
 	matchlessShare, scannedShare, datedShare, timelessShare float64
-	hasEqualSizes                                           bool
+	hasEqualSizes, suppliesSortKeys                         bool
 }
 
 func (s federationShape) generate(random *rand.Rand) []*testSource {
@@ -55,7 +55,7 @@ func (s federationShape) generateSource(random *rand.Rand, name string, rowCount
 	capabilities.MaxPageSize, capabilities.CursorFormat = pick(random, 50, 100, 200, 500, 1000)+random.IntN(3), name
 	capabilities.CursorType = pick(random, source.CursorOpaque, source.CursorOpaque, source.CursorOffset)
 	capabilities.SettingHashes = &source.SettingHashes{Common: random.Uint64(), Scope: random.Uint64(), CanHaveScope: true}
-	capabilities.NullKeys = source.NullKeysFirst
+	capabilities.NullKeys, capabilities.ReversesTies = source.NullKeysFirst, s.suppliesSortKeys
 	created.setCursorBytes(12 + random.IntN(40))
 	unit := pick(random, time.Nanosecond, time.Microsecond, time.Second, time.Second)
 	if random.Float64() < s.datedShare {

@@ -17,6 +17,10 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/memsource"
@@ -226,8 +230,24 @@ func openSimulatedFederation(t *testing.T, sources *federation.Federation) *simu
 	var err error
 	opened.oracle, err = oracle.New(sources.Sources)
 	require.NoError(t, err)
-	opened.node = newEngineOf(t, bound, 512<<20)
+	opened.node = newEngineWithCatalog(t, bound)
 	return opened
+}
+
+// newEngineWithCatalog is newEngineOf for any number of sources.
+func newEngineWithCatalog(t *testing.T, sources []*Source) *Engine {
+	t.Helper()
+	keys, err := token.ParseKeyRing([]byte(testKey))
+	require.NoError(t, err)
+	options, profileByName := Options{Sources: sources, Keys: keys, Limiter: limiter.New(512<<20, nil)}, map[string]*plan.Profile{}
+	for _, each := range sources {
+		profileByName[each.Name] = plan.NewProfile(each.Connector)
+	}
+	options.Catalog, err = (*catalog.Catalog)(nil).Update(profileByName)
+	require.NoError(t, err)
+	node, err := New(options)
+	require.NoError(t, err)
+	return node
 }
 
 // simulatedWalk is the position of a search, for the engine and for the oracle.

@@ -25,6 +25,8 @@ import (
 
 var (
 	workloadSeedCount = flag.Uint64("workload.seeds", 2, "number of seeds, from uneven.seed on, in TestWorkloadsOnASimulatedClock")
+	workloadSetting   = flag.String("workload.set", "", "further assignment in that test, as for `workload run --set`")
+	workloadOrder     = flag.String("workload.order", "", "the only order that that test measures")
 	workloadWalkCount = flag.Int("workload.walks", 12, "walks of each group and seed in that test")
 )
 
@@ -83,16 +85,18 @@ func (f *simulatedFederation) measureGroupWalk(
 	return costs
 }
 
-// measureWorkload returns the pages of each group of a workload file, over the federations that the seeds draw.
-func measureWorkload(t *testing.T, name string, assignments ...string) map[string]pageCosts {
+// measureWorkload returns the pages of each group of a workload file, over the federations that the seeds draw. divisor
+// reduces the seeds and the walks.
+func measureWorkload(t *testing.T, name string, divisor int, assignments ...string) map[string]pageCosts {
 	var mutex sync.Mutex
 	costsByGroup := map[string]pageCosts{}
 	t.Run("seed", func(t *testing.T) {
-		for seed := *unevenSeed; seed < *unevenSeed+*workloadSeedCount; seed++ {
+		for seed := *unevenSeed; seed < *unevenSeed+max(*workloadSeedCount/uint64(divisor), 1); seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					seeds := []string{fmt.Sprint("seed=", seed), fmt.Sprint("federation.seed=", seed)}
+					seeds = append(seeds, strings.Fields(*workloadSetting)...)
 					spec, err := workload.LoadSpec("../../workloads/"+name+".yaml", append(seeds, assignments...)...)
 					require.NoError(t, err)
 					sources, err := spec.Federation.Resolve()
@@ -100,8 +104,10 @@ func measureWorkload(t *testing.T, name string, assignments ...string) map[strin
 					opened, random := openSimulatedFederation(t, sources), newRandom(seed)
 					for index := range spec.Groups {
 						group := &spec.Groups[index]
-						walkCount := *workloadWalkCount
-						if group.Mode == workload.ModeFirstPages {
+						walkCount := *workloadWalkCount / divisor
+						if *workloadOrder != "" && *workloadOrder != string(group.Order) {
+							continue
+						} else if group.Mode == workload.ModeFirstPages {
 							walkCount *= 8
 						}
 						for range walkCount {
@@ -124,15 +130,17 @@ func TestWorkloadsOnASimulatedClock(t *testing.T) {
 	skipLongWalks(t)
 	for name, test := range map[string]struct {
 		assignments []string
+		divisor     int
 		// maxLateShare bounds the next pages whose cursors have not expired. Each node starts without a history.
 		maxLateShare float64
 	}{
-		"purged-logs": {nil, 0.05}, "batch-imports": {nil, 0.02}, "metered-apis": {nil, 0.04}, "uneven": {nil, 0.02},
-		"sites": {[]string{"federation.sites.count=0"}, 0.02},
+		"purged-logs": {nil, 1, 0.05}, "batch-imports": {nil, 1, 0.02}, "metered-apis": {nil, 1, 0.04}, "uneven": {nil, 1, 0.02},
+		"sites":            {[]string{"federation.sites.count=0"}, 1, 0.02},
+		"thousand-sources": {[]string{"federation.sites.count=0", "federation.defaults.field_pushdown.time=exact"}, 4, 0.08},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var resumes pageCosts
-			costsByGroup := measureWorkload(t, name, test.assignments...)
+			costsByGroup := measureWorkload(t, name, test.divisor, test.assignments...)
 			for _, group := range slices.Sorted(maps.Keys(costsByGroup)) {
 				for kind, isFirst := range map[string]bool{"first": true, "next": false} {
 					costs := costsByGroup[group].selectPages(func(page pageCost) bool { return (page.index == 0) == isFirst })

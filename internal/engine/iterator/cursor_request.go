@@ -347,8 +347,12 @@ func (r *cursorReader) learnReplySize(read *pendingRead) {
 	} else if *countdown > 0 {
 		*countdown--
 	}
-	if reply.Limit < read.Limit {
-		r.maxNewRows = int64(max((reply.Limit-read.FirstNewIndex)*3/4, 1))
+	retainedCount := reply.Limit
+	if reply.RetainedEnd < len(reply.Rows) && !r.contract.Capabilities.FixedPageSize {
+		retainedCount = reply.RetainedEnd
+	}
+	if retainedCount < read.Limit {
+		r.maxNewRows = int64(max((retainedCount-read.FirstNewIndex)*3/4, 1))
 	} else if r.maxNewRows > 0 {
 		byteCount := 0
 		for index := range reply.Matches {

@@ -136,7 +136,9 @@ func (r *RangeIterator) planRound(demand *Demand) {
 		r.planSingleRange(head, demand, missingRows)
 		return
 	}
-	r.probeTailEarly()
+	if !demand.IsEndUnlikely {
+		r.probeTailEarly()
+	}
 	planned := round{stream: r, debt: r.splitter.debt}
 	planned.missingRows = float64(missingRows) + float64(demandMargin*math.Sqrt(float64(max(splitRows, 0))))
 	planned.demandedRows = planned.missingRows

@@ -33,7 +33,7 @@ type Reply struct {
 	UnreadRows []UnreadRow
 	// Matches is complete only for the rows from RetainedStart up to RetainedEnd, and any other row must be read again
 	// before it is part of a batch. RetainedStart is positive only if large matches precede Read.FirstNewIndex.
-	// RetainedEnd is below len(Rows) only for a fixed page of large matches.
+	// RetainedEnd is below len(Rows) only after large matches.
 	RetainedStart, RetainedEnd int
 	// Limit is Read.Limit, or less if the driver has repeated the request because its rows were too large together.
 	Limit int

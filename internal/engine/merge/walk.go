@@ -317,7 +317,9 @@ func (w *Walk) request(index int, demand iterator.Demand) {
 	} else if w.isAtSite(index) {
 		demand = w.widenSiteDemand(index, demand)
 	}
-	demand.IsEndUnlikely = w.getEndChance(index, demand.MinRowCount) < maxSourceEndRisk
+	// In "newest" the rows without a time follow those of all sources, so only the end of the walk needs them.
+	isPageProven := w.plan.Order == api.OrderNewest && w.pageSize <= w.start.HorizonRowCount
+	demand.IsEndUnlikely = isPageProven || w.getEndChance(index, demand.MinRowCount) < maxSourceEndRisk
 	passedRowCount := current.rowCount + int64(current.rescanCount)
 	demand.MinRowCount += passedRowCount
 	demand.MaxRowCount += passedRowCount

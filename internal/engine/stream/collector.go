@@ -22,6 +22,8 @@ const (
 	maxRetainedBytes = 4 << 20
 	// maxWalkRetainedBytes does so for one reply of every source together, which is what a merge may have to hold.
 	maxWalkRetainedBytes = 48 << 20
+	// maxRowsPerRetainedRow bounds the rows of a reply that is used although it exceeds those bounds.
+	maxRowsPerRetainedRow = 3
 	// maxOverlapBytes bounds the matches that a reply keeps before its expected position, in case rows were deleted.
 	maxOverlapBytes = 64 << 10
 	// maxScannedBytes bounds the rows that one reply transfers, so that large rows cannot exhaust the timeout.
@@ -134,7 +136,7 @@ func (c *collector) addRow(row *source.Row) error {
 	if err := c.addScannedRow(row, isMatch); err != nil {
 		return err
 	}
-	if isFull { // A smaller limit would not shorten a fixed page, so its remaining rows are read again later.
+	if isFull { // The remaining rows are read again later.
 		return c.reserveStep()
 	}
 	reply.RetainedEnd = index + 1
@@ -156,10 +158,16 @@ func (c *collector) checkRow(row *source.Row, index int, isFull bool) error {
 		return source.Errorf(api.SourceOverlongPage, "reply has more rows than the limit of %d", c.read.Limit)
 	case len(row.ID) == 0:
 		return source.Errorf(api.SourceInvalidResponse, "row %d of a reply has an empty id", index+1)
-	case !c.definition.Capabilities.FixedPageSize && (isFull || index > 0 && c.scannedBytes >= maxScannedBytes):
+	case !c.definition.Capabilities.FixedPageSize && (isFull && !c.readsToEnd() || index > 0 && c.scannedBytes >= maxScannedBytes):
 		return &oversizedError{acceptedRowCount: index}
 	}
 	return nil
+}
+
+// readsToEnd reports whether so few rows follow the retained ones that reading past them is better than a second round trip.
+func (c *collector) readsToEnd() bool {
+	first := c.read.FirstNewIndex
+	return c.definition.Class == iterator.ClassSeekable && c.read.Limit-first <= maxRowsPerRetainedRow*(c.reply.RetainedEnd-first)
 }
 
 func (c *collector) addMatch(row *source.Row, index int) error {

@@ -167,7 +167,7 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 		for index := range walkPlan.Sources {
 			buffer = appendInteger(buffer, column.get(&walkPlan.Sources[index]))
 		}
-		if slices.ContainsFunc(walkPlan.Sources, func(planned plan.Source) bool { return column.get(&planned) > 0 }) {
+		if hasValue(walkPlan, column.get) {
 			usedLength = len(buffer)
 		}
 	}
@@ -263,4 +263,14 @@ func readSources(reader *textReader, walkPlan *plan.Plan) error {
 		return errMalformed
 	}
 	return nil
+}
+
+// hasValue reports whether get is positive for any source of walkPlan.
+func hasValue(walkPlan *plan.Plan, get func(*plan.Source) int) bool {
+	for index := range walkPlan.Sources {
+		if get(&walkPlan.Sources[index]) > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -30,7 +30,7 @@ func (s *siteStream) sendCount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.reply.frames.sendFrame(&site.Frame{StreamIndex: s.index, Batch: &iterator.Batch{IsLast: true}, HitCount: count})
+	return s.reply.sendFrame(&site.Frame{StreamIndex: s.index, Batch: &iterator.Batch{IsLast: true}, HitCount: count}, true)
 }
 
 // count returns the number of matches, or nil if there is no cheap way to know. Where the source counts only a

@@ -39,7 +39,7 @@ type frameSender struct {
 	withholder        *site.Withholder
 	heartbeat, linger *time.Timer
 	// hasFlushed is true if a block has been sent since the last heartbeat.
-	hasFlushed, hasFailed, isClosed bool
+	hasFlushed, isLingering, hasFailed, isClosed bool
 }
 
 // start begins the heartbeats, each of which calls onHeartbeat with their interval.
@@ -63,8 +63,9 @@ func (s *frameSender) start(onHeartbeat func(time.Duration)) {
 	})
 }
 
-// sendFrame takes ownership of frame, which leaves within blockLinger.
-func (s *frameSender) sendFrame(frame *site.Frame) error {
+// sendFrame takes ownership of frame, which leaves within blockLinger. If isFlushNear, the caller is about to call flush or close,
+// which saves a timer.
+func (s *frameSender) sendFrame(frame *site.Frame, isFlushNear bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pending = append(s.pending, frame)
@@ -75,9 +76,11 @@ func (s *frameSender) sendFrame(frame *site.Frame) error {
 	switch {
 	case s.pendingBytes >= fullBlockBytes:
 		s.writeBlock(true)
+	case isFlushNear || s.isLingering:
 	case s.linger == nil:
-		s.linger = time.AfterFunc(blockLinger, s.flush)
-	case len(s.pending) == 1:
+		s.linger, s.isLingering = time.AfterFunc(blockLinger, s.flush), true
+	default:
+		s.isLingering = true
 		s.linger.Reset(blockLinger)
 	}
 	if s.hasFailed {
@@ -107,7 +110,8 @@ func (s *frameSender) writeBlock(shouldFlush bool) {
 	if len(s.pending) == 0 {
 		return
 	}
-	if s.linger != nil {
+	if s.isLingering {
+		s.isLingering = false
 		s.linger.Stop()
 	}
 	s.withholder.Withhold()

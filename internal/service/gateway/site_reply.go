@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -39,6 +40,8 @@ type siteReply struct {
 	// relay sends the streams whose source is another gateway.
 	relay  *site.Dispatcher
 	frames *frameSender
+	// runningCount counts the streams of the current round that have not served their demands.
+	runningCount atomic.Int64
 }
 
 // serveSite serves POST /_site.
@@ -154,6 +157,7 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	}
 	for round := all; len(round) > 0; {
 		var running sync.WaitGroup
+		r.runningCount.Store(int64(len(round)))
 		for _, current := range round[1:] {
 			running.Go(current.serve)
 		}
@@ -168,6 +172,11 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 			member.finish(nil)
 		}
 	}
+}
+
+// sendFrame sends frame. isLast is true if its stream has no further batch in this round.
+func (r *siteReply) sendFrame(frame *site.Frame, isLast bool) error {
+	return r.frames.sendFrame(frame, isLast && r.runningCount.Load() <= 1)
 }
 
 // failSilentStreams is called in each interval, and fails the streams whose sources have been silent for the node's timeout.

@@ -63,6 +63,7 @@ type siteStream struct {
 
 // serve sends the batches of the demand. It then ends the stream, unless its goal may need more.
 func (s *siteStream) serve() {
+	defer s.reply.runningCount.Add(-1)
 	if err := s.sendBatches(s.ctx); err != nil || s.hasEnded || !s.mayExtend() {
 		s.finish(err)
 	}
@@ -89,7 +90,7 @@ func (s *siteStream) finish(err error) {
 	}
 	if !s.hasEnded {
 		s.hasEnded = true
-		_ = s.reply.frames.sendFrame(&site.Frame{StreamIndex: s.index, End: end}) // The node has gone.
+		_ = s.reply.sendFrame(&site.Frame{StreamIndex: s.index, End: end}, true) // The node has gone.
 	}
 }
 
@@ -211,7 +212,7 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	if s.hasReachedLimit() || s.sent.CountMissingRows(&s.demand) == 0 && !s.mayExtend() {
 		frame.End, s.hasEnded = &site.StreamEnd{Work: s.work.GetTotals()}, true
 	}
-	return s.reply.frames.sendFrame(frame)
+	return s.reply.sendFrame(frame, s.hasEnded || s.sent.CountMissingRows(&s.demand) == 0)
 }
 
 func (s *siteStream) countBatch(batch *iterator.Batch) {

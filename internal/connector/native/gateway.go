@@ -153,6 +153,5 @@ func (c *gatewayConnector) CountRows(ctx context.Context, filter query.Filter) (
 // postToEndpoint returns a response with status 200 from the source's endpoint with this name.
 func (c *gatewayConnector) postToEndpoint(ctx context.Context, name string, header http.Header, body []byte) (*http.Response, error) {
 	header, body = compressGatewayRequest(header, body)
-	selected := c.client.selectReplica(nil)
-	return selected.post(ctx, selected.address.JoinPath(c.member.SourceName, name), header, body)
+	return c.client.postToAnyReplica(ctx, header, body, c.member.SourceName, name)
 }

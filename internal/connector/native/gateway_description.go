@@ -213,8 +213,26 @@ var mailboxListHashPattern = regexp.MustCompile(` \(list [0-9a-f]{8}\)`)
 
 func sortWords(text string) []string { return slices.Sorted(strings.FieldsSeq(text)) }
 
-func (c *gatewayConnector) fetchDescription(ctx context.Context) ([]byte, error) {
-	response, err := c.postToEndpoint(ctx, "describe", identityHeader, []byte("{}"))
+// fetchDescription asks every replica, since a search would hide one that is down.
+func (c *gatewayConnector) fetchDescription(ctx context.Context) (first []byte, _ error) {
+	for index, current := range c.client.replicas {
+		description, err := current.fetchDescription(ctx, c.member.SourceName)
+		switch {
+		case err != nil && len(c.client.replicas) > 1:
+			return nil, fmt.Errorf("replica %s: %w", current.address.Host, err)
+		case err != nil:
+			return nil, err
+		case index == 0:
+			first = description
+		case !bytes.Equal(description, first):
+			return nil, fmt.Errorf("replica %s has other settings than %s", current.address.Host, c.client.replicas[0].address.Host)
+		}
+	}
+	return first, nil
+}
+
+func (r *replica) fetchDescription(ctx context.Context, sourceName string) ([]byte, error) {
+	response, err := r.post(ctx, r.address.JoinPath(sourceName, "describe"), identityHeader, []byte("{}"))
 	if err != nil {
 		return nil, err
 	}

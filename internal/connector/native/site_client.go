@@ -190,7 +190,7 @@ func (r *replica) openReply(ctx context.Context, call *siteCall, weight int) (*s
 		if call.isBulk {
 			ctx = network.MarkBulk(ctx)
 		}
-		return r.endpoint.post(ctx, r.siteURL, call.header, call.body)
+		return r.post(ctx, r.siteURL, call.header, call.body)
 	}
 	reply := &siteReply{call: call, replica: r, sendTime: time.Now(), cancel: func() { cancel(nil) }}
 	response, err := r.server.Send(replyContext, &stripe.Request{ //nolint:bodyclose // Release closes it.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"slices"
 	"sync"
@@ -105,20 +104,13 @@ func (r *replica) getSilence() time.Duration { return time.Since(time.Unix(0, r.
 func (r *replica) recordResponse(ctx context.Context, err error) {
 	failure, isFailure := errors.AsType[*source.Error](err)
 	switch {
-	case ctx.Err() != nil && !scheduler.IsExpired(ctx):
+	case ctx.Err() != nil && !scheduler.IsExpired(ctx) && !errors.Is(ctx.Err(), context.DeadlineExceeded):
 	case isFailure && failure.IsConnectionFailure:
 		r.markUnresponsive()
 	default:
 		r.responseTime.Store(time.Now().UnixNano())
 		r.failureTime.Store(0)
 	}
-}
-
-// post is endpoint.post, and records whether the replica responds.
-func (r *replica) post(ctx context.Context, address *url.URL, header http.Header, body []byte) (*http.Response, error) {
-	response, err := r.endpoint.post(ctx, address, header, body)
-	r.recordResponse(ctx, err)
-	return response, err
 }
 
 // recordReply scores the replica of reply, which has ended. It is compared with the fastest other replica, because half of the replies

@@ -25,8 +25,7 @@ func fetchSummaries[T any](ctx context.Context, client *siteClient, path string,
 		ctx, cancel := context.WithTimeout(context.Background(), summaryTimeout)
 		defer cancel()
 		var summaryByName map[string]T
-		selected := client.selectReplica(nil)
-		response, err := selected.post(ctx, selected.address.JoinPath(path), identityHeader, body)
+		response, err := client.postToAnyReplica(ctx, identityHeader, body, path)
 		if err != nil {
 			return summaryByName, err
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // checkFirstPages reads pageCount first pages at once.
@@ -95,6 +96,25 @@ func TestFaultyReplicaFailsNoPageAndIsAvoidedUntilItRecovers(t *testing.T) {
 			isFaulty.Store(false)
 			readUntil(10, 40)
 		})
+	}
+}
+
+func TestReplicaThatIsDownHidesNoScopeAndIsDiagnosed(t *testing.T) {
+	t.Parallel()
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 10})
+	running := startGateway(t, "", entry)
+	down := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) }))
+	t.Cleanup(down.Close)
+	connector := openConnector(t, printEntry(t, running.Gateway, running.url, down.URL))
+	diagnoser, _ := source.As[source.Diagnoser](connector)
+	findings := diagnoser.Diagnose(t.Context(), nil)
+	require.Len(t, findings, 1)
+	assert.Contains(t, findings[0].Message, "replica "+down.Listener.Addr().String())
+	fetcher, canFetch := source.As[source.ScopeFetcher](connector)
+	require.True(t, canFetch)
+	for range 20 {
+		_, isCurrent := fetcher.FetchScope(t.Context())
+		require.True(t, isCurrent)
 	}
 }
 

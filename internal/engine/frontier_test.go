@@ -389,3 +389,30 @@ func TestFrontierKeepsAStreamFormatThatAKeyDependsOn(t *testing.T) {
 		requireSourceFailure(t, err, covering.name, api.SourceReconfigured)
 	}
 }
+
+func TestDistantClusterOfSourcesIsNotAskedForEachPage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const pageCount = 20
+		sources := federationShape{sourceCount: 700, rowCount: 1400, hasEqualSizes: true}.generate(newRandom(1))
+		for index, each := range sources {
+			each.rows[0].time, each.rows[1].time = baseTime, baseTime.Add(time.Duration(index)*time.Second)
+		}
+		for index := range 2 { // Their replies are too small to prove a horizon.
+			dense := newTestSource(sources[index].name, 1000, matchAll)
+			dense.capabilities, dense.capabilities.MaxPageSize = sources[index].capabilities, 30
+			for rowIndex := range dense.rows {
+				dense.rows[rowIndex].time = baseTime.AddDate(1, 0, 0).Add(time.Duration(rowIndex) * time.Hour)
+			}
+			sources[index] = dense
+		}
+		node := newCatalogEngine(t, sources, updateCatalog(t, nil, sources))
+		_, request := readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest}, 1)
+		synctest.Wait()
+		firstCount, _ := sumSourceLoad(sources)
+		readPages(t, node, request, pageCount)
+		synctest.Wait()
+		requestCount, _ := sumSourceLoad(sources)
+		require.Less(t, requestCount-firstCount, 5*pageCount)
+	})
+}

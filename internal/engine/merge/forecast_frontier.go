@@ -44,7 +44,9 @@ func (m *timeMerge) forecastFrontier() {
 	if !hasBounds {
 		horizon = m.findHorizon(rowCount)
 	}
-	indexes, unknownCount := m.selectBeforeHorizon(horizon, m.estimateScanEnd(least, rowCount))
+	likelyEnd := m.estimateScanEnd(least, rowCount)
+	indexes, unknownCount := m.selectBeforeHorizon(horizon, likelyEnd)
+	indexes = m.removeDistantCluster(indexes, likelyEnd)
 	for _, index := range indexes {
 		state := &m.state.Sources[index]
 		matchCount := rowCount + 1
@@ -62,7 +64,9 @@ func (m *timeMerge) forecastFrontier() {
 			if m.plan.Sources[index].IsRemote {
 				matchCount = min(minFrontierMatches+(matchCount-minFrontierMatches+1)/2, m.pageSize/4+minFrontierMatches)
 			}
-			if matchCount = min(matchCount, bound.MatchCount+minFrontierMatches); bound.IsExact {
+			// A dense source that has ended the last page may fill this one, and then only its own rows prove the next horizon.
+			isInBurst := index == m.start.Turn && state.Density == 0
+			if matchCount = min(matchCount, bound.MatchCount+minFrontierMatches); bound.IsExact || isInBurst {
 				matchCount = bound.MatchCount + max(1+int(m.countLookahead(float64(bound.MatchCount))), minFrontierMatches)
 			}
 		}
@@ -70,7 +74,7 @@ func (m *timeMerge) forecastFrontier() {
 	}
 }
 
-// estimateScanEnd returns the key up to which the filtered sources without a head are scanned for rowCount rows.
+// estimateScanEnd returns the key before which rowCount rows are likely. The filtered sources without a head are scanned up to it.
 func (m *timeMerge) estimateScanEnd(least, rowCount int) iterator.Key {
 	start := m.heads[least].Key
 	span := paceMargin * float64(rowCount) * m.state.Pace.getDifference() * float64(1+m.missCount)
@@ -94,6 +98,24 @@ func (m *timeMerge) selectBeforeHorizon(horizon Head, scanEnd iterator.Key) (ind
 		}
 	}
 	return indexes, unknownCount
+}
+
+// removeDistantCluster shortens indexes if it has far more sources than the page has rows, and the excess has bounds after
+// likelyEnd. A loose horizon can end among hundreds of sources that share a coarse bound, for many pages in a row.
+func (m *timeMerge) removeDistantCluster(indexes []int, likelyEnd iterator.Key) []int {
+	maxCount := max(4*m.pageSize, minFrontierSourceCount)
+	if len(indexes) <= maxCount {
+		return indexes
+	}
+	keys := make([]iterator.Key, len(indexes))
+	for rank, index := range indexes {
+		keys[rank] = m.heads[index].Key
+	}
+	slices.SortFunc(keys, iterator.Key.Compare)
+	return slices.DeleteFunc(indexes, func(index int) bool {
+		key := m.heads[index].Key
+		return key.Compare(keys[maxCount]) >= 0 && key.Compare(likelyEnd) > 0
+	})
 }
 
 // requestAtFrontier asks the source at index, one of sourceCount, for the rows that hold matchCount matches.

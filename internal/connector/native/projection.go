@@ -71,11 +71,15 @@ func (c projectingConnector) FetchPage(ctx context.Context, request source.PageR
 	return nextCursor, page.yieldRows(yield)
 }
 
-// selectFields returns nil where projection cannot pay: the reply is small, or the filter reads text, which
-// is most of a row.
+// selectFields returns nil where projection cannot pay: the reply is small, the filter reads text, which is most of a row, or the
+// source has applied an inexact filter on each of its fields, so that nearly every row would be fetched twice.
 func (c projectingConnector) selectFields(request source.PageRequest) []string {
 	fields := request.Residual.ListFields()
 	if len(fields) == 0 || int64(c.getMaxRowCount(request.Limit))*c.meanRowBytes.Load() < minProjectedReplyBytes {
+		return nil
+	}
+	pushedFields := request.Filter.ListFields()
+	if !slices.ContainsFunc(fields, func(name string) bool { return !slices.Contains(pushedFields, name) }) {
 		return nil
 	}
 	for _, field := range c.capabilities.Schema {

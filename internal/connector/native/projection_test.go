@@ -61,3 +61,22 @@ func TestProjectionRequestsTheTargetOfATimeAlias(t *testing.T) {
 		require.EqualValues(t, 1, requestCount.Load())
 	}
 }
+
+func TestInexactFilterIsNotProjected(t *testing.T) {
+	var bodies []string
+	opened := openSource(t, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		bodies = append(bodies, string(body))
+		_, _ = io.WriteString(writer, emptyReply)
+	}, "fields: {custodian: {type: keyword, pushdown: inexact}, serial: {type: number}}\nmax_page_size: 1000\nprojection: true")
+	for _, residual := range []string{"custodian:alice", "custodian:alice serial>5"} {
+		request := source.PageRequest{
+			Order: source.OrderSource, Limit: 1000, Filter: bindFilter(t, opened, "custodian:alice"), Residual: bindFilter(t, opened, residual),
+		}
+		_, err := opened.FetchPage(t.Context(), request, ignoreRow)
+		require.NoError(t, err)
+	}
+	require.Len(t, bodies, 2)
+	assert.NotContains(t, bodies[0], `"fields"`)
+	assert.Contains(t, bodies[1], `"fields"`)
+}

@@ -61,7 +61,7 @@ type worker struct {
 	matchlessReplies int
 	// isInactive is true if the source had ended, or took no turns, at an export's last checkpoint.
 	isInactive bool
-	// class is that of the step in progress. finished counts the rows of the steps before it, and lastBatch those of the last one.
+	// class is that of the step in progress. finished counts the rows of the steps before it, and lastBatch those of the last one with any.
 	class               scheduler.Class
 	finished, lastBatch cost
 	// currentBytes is the memory of the batch that the merge is consuming, and currentMatches its matches that still hold their fields.
@@ -231,8 +231,11 @@ func (w *worker) finishStep(batch *iterator.Batch, err error) (hasStep bool) {
 	w.creditBytes = 0
 	if batch != nil {
 		w.batches = append(w.batches, batch)
-		w.lastBatch = cost{rowCount: int64(batch.RowCount), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
-		w.finished = w.finished.add(w.lastBatch)
+		added := cost{rowCount: int64(batch.RowCount), matchCount: int64(len(batch.Matches)), heldBytes: int64(batch.ByteCount)}
+		w.finished = w.finished.add(added)
+		if batch.RowCount > 0 {
+			w.lastBatch = added
+		}
 		if batch.IsMatchlessRoundTrip() {
 			w.matchlessReplies++
 		}

@@ -243,6 +243,7 @@ func (p *Prefetcher) ReleaseRows(page *merge.Page) {
 	}
 	for _, current := range p.demanded {
 		current.dropDeliveredFields()
+		current.recordConsumption(page.Next.Sources[current.index].RowCount)
 		current.isInactive = page.Next.Sources[current.index].Status != merge.Active
 		if current.isInactive {
 			p.consumedBytes += int64(current.currentBytes)

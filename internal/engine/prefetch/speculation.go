@@ -1,9 +1,9 @@
 package prefetch
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
@@ -24,6 +24,12 @@ const (
 	// exportRepliesPerSource is what an export holds of each source: the next reply, and the undelivered part of the one that the merge is
 	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/decisions/export-memory.md).
 	exportRepliesPerSource = 1.75
+	// consumptionDecay is the weight that the consumption up to the previous checkpoint keeps.
+	consumptionDecay = 0.875
+	// Equal sources differ from the mean consumption by up to consumptionTolerance, since a checkpoint falls anywhere in a round of turns.
+	consumptionTolerance = 0.3
+	// equalShare of an export's memory does not follow the consumption, so that a source whose rows become dense has some to start with.
+	equalShare = 0.25
 )
 
 // The caller of each function in this file holds Prefetcher.mutex.
@@ -37,9 +43,29 @@ func (p *Prefetcher) getMaxSpeculativeBytes() int64 {
 	return maxPageSpeculationBytes
 }
 
-// divideExportShare sizes the replies of the active workers by their sources' latencies. A source delivers one reply
-// in each round trip, and the merge advances at the pace of the slowest, so equal sizes would waste memory on the near ones.
-// Half of the share is divided equally, which lets the near ones catch up after the merge has waited for another.
+// recordConsumption follows a checkpoint at which the source has consumed rowCount rows in all.
+func (w *worker) recordConsumption(rowCount int64) {
+	newRowCount := max(rowCount-cmp.Or(w.consumedRowCount, w.Start.RowCount), 0)
+	rowBytes := float64(w.lastBatch.heldBytes) / float64(max(w.lastBatch.rowCount, 1))
+	w.consumedRowCount, w.consumption = rowCount, consumptionDecay*w.consumption+float64(newRowCount)*rowBytes
+}
+
+// getExportWeight returns the relative size of the source's replies. The means are those of the active sources.
+func (w *worker) getExportWeight(meanLatency, meanConsumption float64) float64 {
+	weight := 1.0
+	if latency := w.Policy.GetLatency(); latency > 0 && meanLatency > 0 {
+		weight = (1 + float64(latency)/meanLatency) / 2
+	}
+	if math.Abs(w.consumption-meanConsumption) > consumptionTolerance*meanConsumption {
+		weight *= equalShare + (1-equalShare)*w.consumption/meanConsumption
+	}
+	return weight
+}
+
+// divideExportShare sizes the replies of the active workers by their sources' latencies, and by how fast the merge consumes each. A source
+// delivers one reply in each round trip, and the merge advances at the pace of the slowest, so equal sizes would waste memory on the near
+// ones and, in a time order, on the sparse ones. Half of the weight ignores the latency, which lets the near ones catch up after the
+// merge has waited for another.
 //
 // It returns the size that the lease should keep. That has each stream's part, also while other streams still hold more than
 // theirs. Otherwise the stream would pause, and the merge would wait for such streams one round trip at a time.
@@ -48,16 +74,16 @@ func (p *Prefetcher) divideExportShare() (leaseBytes int64) {
 	leaseBytes = max(p.consumedBytes, exportPageBytes)
 	share := p.usage.LeaseExportShare(p.delivery.getMaxLeaseBytes())
 	meanReplyBytes := float64((share-leaseBytes)/int64(max(len(active), 1))-requestOverheadBytes) / exportRepliesPerSource
-	var totalLatency time.Duration
+	var meanLatency, meanConsumption, meanWeight float64
 	for _, current := range active {
-		totalLatency += current.Policy.GetLatency()
+		meanLatency += float64(current.Policy.GetLatency()) / float64(len(active))
+		meanConsumption += current.consumption / float64(len(active))
 	}
 	for _, current := range active {
-		weight := 1.0
-		if latency := current.Policy.GetLatency(); latency > 0 && totalLatency > 0 {
-			weight = (1 + float64(latency)*float64(len(active))/float64(totalLatency)) / 2
-		}
-		current.exportReplyBytes = int64(weight * meanReplyBytes)
+		meanWeight += current.getExportWeight(meanLatency, meanConsumption) / float64(len(active))
+	}
+	for _, current := range active {
+		current.exportReplyBytes = int64(current.getExportWeight(meanLatency, meanConsumption) / meanWeight * meanReplyBytes)
 		replyBytes := min(current.exportReplyBytes, current.estimateCost(int64(current.Definition.Capabilities.MaxPageSize)).heldBytes)
 		heldBytes := current.countBatchBytes() + max(current.stepBytes, replyBytes+requestOverheadBytes)
 		leaseBytes += max(int64(exportRepliesPerSource*float64(replyBytes))+requestOverheadBytes, minExportSourceBytes, heldBytes)

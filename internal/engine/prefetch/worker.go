@@ -72,6 +72,9 @@ type worker struct {
 	// stepBytes is the memory that was reserved for the step in progress, and creditBytes the part that its replies have yet to use.
 	stepBytes, creditBytes int64
 	exportReplyBytes       int64
+	// consumedRowCount is that of the source at the last checkpoint, and consumption a decaying sum of the bytes of those rows.
+	consumedRowCount int64
+	consumption      float64
 }
 
 // newWorker returns a worker without a stream, so that a page holds little until it is admitted.

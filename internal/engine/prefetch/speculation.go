@@ -24,6 +24,8 @@ const (
 	// exportRepliesPerSource is what an export holds of each source: the next reply, and the undelivered part of the one that the merge is
 	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/decisions/export-memory.md).
 	exportRepliesPerSource = 1.75
+	// maxExportPagesAhead bounds the replies of one source that an export asks for beyond the demands of the merge.
+	maxExportPagesAhead = 4
 	// consumptionDecay is the weight that the consumption up to the previous checkpoint keeps.
 	consumptionDecay = 0.875
 	// Equal sources differ from the mean consumption by up to consumptionTolerance, since a checkpoint falls anywhere in a round of turns.
@@ -95,12 +97,14 @@ func (p *Prefetcher) divideExportShare() (leaseBytes int64) {
 func (w *worker) getExportReplyBytes() int64 { return max(w.exportReplyBytes, minExportReplyBytes) }
 
 // fitExportDemand limits demand to the rows that the export has memory for. An export consumes every row in the end, so within that
-// limit it asks for a full reply, also where the merge has asked for less so far.
+// limit it asks for full replies, also where the merge has asked for less so far.
 func (w *worker) fitExportDemand(demand iterator.Demand) iterator.Demand {
 	rowBytes := w.RowSize.GetBytes() + stream.RowOverheadBytes + stream.MatchOverheadBytes
 	if w.lastBatch.rowCount > 0 {
 		rowBytes = w.lastBatch.heldBytes/w.lastBatch.rowCount + 1
-		demand.MinRowCount = max(demand.MinRowCount, w.finished.rowCount+int64(w.Definition.Capabilities.MaxPageSize))
+		pageSize := int64(max(w.Definition.Capabilities.MaxPageSize, 1))
+		pageCount := min(max(w.getExportReplyBytes()/rowBytes/pageSize, 1), maxExportPagesAhead)
+		demand.MinRowCount = max(demand.MinRowCount, w.finished.rowCount+pageCount*pageSize)
 	}
 	maxRows := w.finished.rowCount + max(w.getExportReplyBytes()/rowBytes, 1)
 	demand.MinRowCount = min(demand.MinRowCount, maxRows)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
@@ -147,4 +148,28 @@ func TestSlowExportsLeaveMemoryForOthers(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestExportInATimeOrderGivesItsMemoryToTheDenseSource(t *testing.T) {
+	const sparseSourceCount, sparseRowCount, denseRowCount = 59, 20, 20_000
+	synctest.Test(t, func(t *testing.T) {
+		dense := newExportedSource("dense", denseRowCount, 1000)
+		dense.capabilities.CursorType = source.CursorOffset
+		sources := []*Source{newEngineSource(dense.name, dense, false)}
+		for index := range sparseSourceCount {
+			sparse := newExportedSource(fmt.Sprint("s", index), sparseRowCount, 1000)
+			for rowIndex := range sparse.rows {
+				sparse.rows[rowIndex].time = dense.rows[(rowIndex+1)*denseRowCount/sparseRowCount-1].time
+			}
+			sources = append(sources, newEngineSource(sparse.name, sparse, false))
+		}
+		startTime, rowCount := time.Now(), 0
+		err := newEngineOf(t, sources, 512<<20).Export(t.Context(), Caller{}, &api.SearchRequest{Query: "*", Order: api.OrderOldest}, func(page *Page) error {
+			rowCount += len(page.Rows)
+			return nil
+		})
+		require.NoError(t, err)
+		assert.Equal(t, denseRowCount+sparseSourceCount*sparseRowCount, rowCount)
+		assert.LessOrEqual(t, time.Since(startTime), 60*exportRoundTrip)
+	})
 }

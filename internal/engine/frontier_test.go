@@ -48,6 +48,11 @@ func TestThousandSourcesGiveTheReferenceOrder(t *testing.T) {
 					page := requirePage(t, node, request)
 					require.Empty(t, selectRows(page.Rows, isMarked))
 					require.False(t, slices.ContainsFunc(page.Rows, func(row api.Row) bool { return row.Late }))
+					if random.IntN(3) == 0 {
+						reopened := requirePage(t, node, api.SearchRequest{PageToken: page.PageToken})
+						require.Equal(t, page.PageInfo, reopened.PageInfo)
+						requireSameNames(t, listRowNames(page.Rows), listRowNames(reopened.Rows))
+					}
 					names, request = append(names, listRowNames(page.Rows)...), api.SearchRequest{PageToken: page.NextPageToken}
 				}
 				requireSameNames(t, expected, names)

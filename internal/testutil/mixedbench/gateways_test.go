@@ -16,9 +16,8 @@ import (
 
 var usesGateways = flag.Bool("gateways", false, "read each source through a gateway at its end of the link")
 
-// startGateway returns the entry of a gateway behind a link with settings, whose only source has listEntry.
-func startGateway(b *testing.B, listEntry string, settings link.Settings) string {
-	gateway := testserver.NewInstance(b, "gateway")
+// startGateway starts gateway, whose only source has listEntry, and returns its entry behind a link with settings.
+func startGateway(b *testing.B, gateway *testserver.Instance, listEntry string, settings link.Settings) string {
 	path := gateway.WriteFile("gateway.yaml", "sources:\n"+listEntry)
 	gateway.StartServer(gateway.NewHTTPProbe("/readyz"), *binaryPath, "gateway", "--config", path, "--listen", gateway.Address())
 	address := testserver.StartProxy(b, gateway.Address(), settings).Addr().String()

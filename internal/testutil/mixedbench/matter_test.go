@@ -4,7 +4,6 @@ package mixedbench
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,8 +18,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
-
-var mailPattern = flag.String("mail", "", "a pattern of message files, on which BenchmarkMatter runs its group real_mail")
 
 // BenchmarkMatter times the commands of a matter, through one node on loopback.
 func BenchmarkMatter(b *testing.B) {
@@ -38,20 +35,7 @@ func BenchmarkMatter(b *testing.B) {
 		})
 	}
 	b.Run("real_mail", func(b *testing.B) {
-		paths, _ := filepath.Glob(*mailPattern)
-		if paths == nil {
-			b.Skip("-mail matches no file")
-		}
-		var messages []string
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			require.NoError(b, err)
-			message := string(content)
-			if strings.HasPrefix(message, "From ") { // The separator of an mbox file.
-				_, message, _ = strings.Cut(message, "\n")
-			}
-			messages = append(messages, message)
-		}
+		messages := loadMailFiles(b)
 		server := testserver.StartDovecot(b)
 		account := server.SelectUser("user3")
 		server.WriteMaildir(account.Username, "INBOX", messages)

@@ -56,7 +56,8 @@ func linkSource(b *testing.B, name string, server *testserver.Instance, millisec
 	wan := link.Settings{RoundTrip: roundTrip, HandshakeRoundTrips: 1}
 	if *usesGateways {
 		local := testserver.StartProxy(b, server.Address(), link.Settings{Off: true})
-		return linkedSource{name: name, roundTrip: roundTrip, entry: startGateway(b, local.FormatListEntry(name, server, entry), wan)}
+		entry = startGateway(b, testserver.NewInstance(b, "gateway"), local.FormatListEntry(name, server, entry), wan)
+		return linkedSource{name: name, roundTrip: roundTrip, entry: entry}
 	}
 	proxy := testserver.StartProxy(b, server.Address(), wan)
 	return linkedSource{name: name, roundTrip: roundTrip, entry: proxy.FormatListEntry(name, server, entry)}
@@ -102,9 +103,7 @@ func startMail(b *testing.B, namePrefix, mailbox string, messageCount int, linkM
 		messagesByFolder := map[string][]string{}
 		for index, row := range generateRows(milliseconds+accountIndex, messageCount) {
 			folder := folders[index%len(folders)]
-			messagesByFolder[folder] = append(messagesByFolder[folder], fmt.Sprintf(
-				"From: %s@example.com\r\nTo: archive@example.org\r\nDate: %s\r\nMessage-ID: <%d@example.com>\r\nSubject: %.40s\r\n\r\n%s",
-				row.Custodian, row.Time.Format(time.RFC1123Z), row.ID, row.Text, strings.Repeat(row.Text+"\r\n", paragraphCount)))
+			messagesByFolder[folder] = append(messagesByFolder[folder], formatPlainMessage(row))
 		}
 		session := account.Connect(b)
 		for _, folder := range folders {

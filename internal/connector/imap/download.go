@@ -224,7 +224,7 @@ func (d *download) parseStart(fetched *message, items *fetchedItems) error {
 		fetched.needsFields = true
 		return nil
 	}
-	if d.screenMessage(fetched, items) {
+	if d.screenStart(fetched, items) {
 		wire.Recycle(whole)
 		row, err := buildExcludedRow(d.newDocument(fetched, fetched.parsedTime), 0)
 		fetched.state = stateBuilt
@@ -274,8 +274,14 @@ func (d *download) parseSections(fetched *message, items *fetchedItems) error {
 
 func (d *download) finishMessage(fetched *message, parsed *draft) error {
 	defer d.memory.Release(parsed.reservedBytes)
-	parsed.root.SetRawHeader(parsed.rawHeader)
-	row, err := d.buildRow(fetched, parsed)
+	var row source.Row
+	var err error
+	if d.screenDraft(fetched, parsed) {
+		row, err = buildExcludedRow(d.newDocument(fetched, parsed.time), 0)
+	} else {
+		parsed.root.SetRawHeader(parsed.rawHeader)
+		row, err = d.buildRow(fetched, parsed)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,9 @@
 package email
 
 import (
+	"io"
 	"math/rand/v2"
+	"mime/quotedprintable"
 	"regexp"
 	"strings"
 	"testing"
@@ -43,12 +45,16 @@ func checkSyntax(t *testing.T, value string) {
 	}
 	require.Equal(t, commentPattern.ReplaceAllString(value, " "), replaceComments(value), "%q", value)
 	require.Equal(t, enrichedCommandPattern.ReplaceAllString(value, ""), removeEnrichedCommands(value), "%q", value)
+	decoder := transferDecoder{}
+	expected, expectedErr := io.ReadAll(quotedprintable.NewReader(strings.NewReader(value)))
+	require.Equal(t, expectedErr, decoder.appendDecoded([]byte(value)), "%q", value)
+	require.Equal(t, string(expected), decoder.content.String(), "%q", value)
 	_, parameters := parseParameters("a/b" + value)
 	require.Equal(t, parseParametersByPattern("a/b"+value), parameters, "%q", value)
 }
 
 func TestSyntaxIsThatOfThePatterns(t *testing.T) {
-	pieces := append(strings.Fields(`" ( ) < > / ; = \ * a Name <param> </PARAM> ü`), " ", "\t", "\xff")
+	pieces := append(strings.Fields(`" ( ) < > / ; = \ * a Name <param> </PARAM> ü`), " ", "\t", "\xff", "\n", "\r\n", "\r", "=4f", "\x01")
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
 		var value strings.Builder

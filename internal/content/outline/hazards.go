@@ -40,16 +40,20 @@ var hazardPatterns = [][]string{
 	{"-*", "3", "Aa"}, {"?", "uU", "="}, splitSymbols("3/__"), splitSymbols("HR0c"), // Rewritten links.
 	{":", ":", spaceSymbols + `<-"'`}, // Base64 in LDIF.
 	swiftTagPattern,
-	splitSymbols("CONC"),                // GEDCOM.
-	{"?", digits, digits},               // A subfield of a bank statement.
+	splitSymbols("CONC"), // GEDCOM.
+	subfieldPattern,
 	{"P", spaceSymbols + "<", "M", "E"}, // -----BEGIN PGP MESSAGE-----
 	splitSymbols("BinH"),                // BinHex.
 	splitSymbols("-Enc"),                // The field Content-Transfer-Encoding of a quoted message.
 	{lineBreaks, "b", "e", "g", "i", "n", spaceSymbols + "<", digits}, // A uuencoded file.
 }
 
-// swiftTagPattern counts unless a letter or a digit precedes it.
-var swiftTagPattern = []string{":", digits, digits}
+var (
+	// swiftTagPattern counts unless a letter or a digit precedes it.
+	swiftTagPattern = []string{":", digits, digits}
+	// subfieldPattern is deleted in a bank statement. It counts only inside another hazard.
+	subfieldPattern = []string{"?", digits, digits}
+)
 
 func splitSymbols(text string) []string { return strings.Split(text, "") }
 
@@ -64,6 +68,7 @@ type hazardTables struct {
 	firstBits, lastBits, lineStartBits, equalsSignBits uint64
 	// afterWordBits are the firstBits that may be set after a letter or a digit.
 	afterWordBits uint64
+	subfieldBit   uint64
 }
 
 var hazards = func() (tables hazardTables) {
@@ -72,6 +77,9 @@ var hazards = func() (tables hazardTables) {
 		tables.firstBits |= bit
 		if !slices.Equal(pattern, swiftTagPattern) {
 			tables.afterWordBits |= bit
+		}
+		if slices.Equal(pattern, subfieldPattern) {
+			tables.subfieldBit = bit
 		}
 		for index, class := range pattern {
 			for _, symbol := range []byte(class) {

@@ -134,6 +134,11 @@ func (s *Scanner) readSymbol(symbol byte) {
 		}
 		s.partial |= s.beforeTag | s.beforePlainTag
 		s.step('\n') // A tag may become a line break.
+	case '?':
+		isInHazard := s.partial|s.beforeSpace != 0
+		if s.step(symbol); !isInHazard {
+			s.partial &^= hazards.subfieldBit
+		}
 	default:
 		s.step(symbol)
 	}

@@ -207,10 +207,17 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	document := o.newDocument(built, parsed.time)
 	members, _ := memberPool.Get().(*[]rowfit.Member)
 	defer releaseMembers(members)
-	*members = o.appendMembers(*members, built, parsed, &content)
-	document.Members = *members
-	if document.IsRejectedBy(o.screen) {
+	// Finding the attachments that match takes as long as the screen, which does not need them.
+	isScreenedFirst, residual := o.screen != nil && len(content.Attachments) > 0, o.Residual
+	if isScreenedFirst {
+		residual = query.NewConstant(true)
+	}
+	*members = o.appendMembers(*members, built, parsed, &content, residual)
+	if document.Members = *members; document.IsRejectedBy(o.screen) {
 		return buildExcludedRow(document, 0)
+	}
+	if isScreenedFirst {
+		document.Members = o.appendMembers(nil, built, parsed, &content, o.Residual)
 	}
 	if err := document.BuildRow(&row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
 		return row, err
@@ -253,13 +260,15 @@ func releaseMembers(members *[]rowfit.Member) {
 	memberPool.Put(members)
 }
 
-// appendMembers appends the members of the row of built to members.
-func (o *operation) appendMembers(members []rowfit.Member, built *message, parsed *draft, content *email.Content) []rowfit.Member {
+// appendMembers appends the members of the row of built to members. residual is that of Content.ListMembers.
+func (o *operation) appendMembers(
+	members []rowfit.Member, built *message, parsed *draft, content *email.Content, residual query.Filter,
+) []rowfit.Member {
 	uidValidity := strconv.FormatUint(uint64(built.uidValidity), 10)
 	members = append(members, rowfit.Member{Name: api.UIDValidityField, Values: []string{uidValidity}, IsNumber: true})
 	otherParties := parsed.root.ListOtherParties(content.Text)
 	members = append(parsed.root.AppendHeaderMembers(members), otherParties.ListMembers(email.FieldOtherParties)...)
-	members = append(members, content.ListMembers(o.Residual, match.NewGuard(o.ctx, o.memory))...)
+	members = append(members, content.ListMembers(residual, match.NewGuard(o.ctx, o.memory))...)
 	if o.layout.hasFolders {
 		_, folderNames := built.describeFolder()
 		members = append(members, rowfit.Member{Name: fieldFolder, Values: folderNames, IsScalar: true}, built.owner.getCustodian())

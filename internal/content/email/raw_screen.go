@@ -86,13 +86,14 @@ func ScreenRaw(scan *match.SourceScan, rawHeader, body []byte) (date string, isD
 	return date, s.addPart(NewPart(structure, body))
 }
 
-// addHeader returns the fields of useStructure in structure. rawHeader must satisfy HasOnlyFields.
+// addHeader returns the fields of useStructure in structure. It decides only a header that satisfies HasOnlyFields.
 func (s *rawScreener) addHeader(rawHeader []byte) (date string, structure Header, isDecided bool) {
 	hasDate, hasSubject := false, false
 	for len(rawHeader) > 0 && rawHeader[0] != '\r' && rawHeader[0] != '\n' {
 		length := measureField(rawHeader)
 		name, value, hasColon := bytes.Cut(rawHeader[:length], []byte(":"))
-		if rawHeader = rawHeader[length:]; !hasColon || !isFieldName(name) {
+		// A boundary may have a colon, and ends a header that lacks its empty line.
+		if rawHeader = rawHeader[length:]; !hasColon || !isFieldName(name) || name[0] == '-' {
 			return "", nil, false
 		}
 		switch field := findUsedField(name); {

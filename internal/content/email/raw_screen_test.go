@@ -108,7 +108,7 @@ var (
 	}
 	// textPieces holds words, escapes, and the texts that make a part unsearchable.
 	textPieces = []string{
-		"ze", "bra", "x", "47", "11", "A1", " ", " ", "\n", ";", "#", "&", "%", "=", "?", "<", ">", ":", "-", "/", "'", ",", "@", "é", "ß", "Ã", "¼", "\u212a", "\u0301", "þ", "語",
+		"ze", "bra", "x", "47", "11", "A1", " ", " ", "\n", ";", "#", "&", "%", "=", "?", "<", ">", ":", "-", "/", "'", ",", "@", "é", "ı", "ｚ", "ﬃ", "ß", "Ã", "¼", "\u212a", "\u0301", "þ", "語",
 		"\xe9", "\xdf", "\x82", "\x9c", "%41", "%25", "%26", "%3B", "%3D", "%2D", "%C3", "%9F", "%C3%9F", "%DF", "=C3", "=9F", "=DF", "=20", "=25", "=41", "&amp;", "&#97;", "&szlig;",
 		"&szlig", "szlig", "&Atilde;", "&#159;", `\t`, `\u0041`, `\\`, `\T\`, "=?utf-8?B?emVicmE=?=", "aHR0cDovL3plYnJh", "http-3A__-7Aebra", "/v2/url?u=-7Aebra",
 		"/v3/__*ebra__;eg!", ":: emVicmE=\n", "\n1 CONC ", "\n:20:", "\n1/", ">20", "'ABC+", "<!--", "-->", "<a href=", "<script>'", "<a srcdoc='", "<rt>", "<sub>",
@@ -189,6 +189,27 @@ func TestRawScreenRejectsOrdinaryMail(t *testing.T) {
 		scan := match.SourceScan{Screen: match.NewScreen(newTermFilter(query.OpMatch, "zebra"))}
 		_, isDecided := ScreenRaw(&scan, []byte(rawHeader+"\r\n\r\n"), []byte(body))
 		require.True(t, isDecided && scan.Screen.Rejects(&scan.State), message)
+	}
+}
+
+func TestRawScreenLeavesABoundaryInTheHeaderToTheExtraction(t *testing.T) {
+	rawHeader := "Content-Type: multipart/mixed; boundary=\"a:b\"\r\n--a:b\r\nContent-Transfer-Encoding: base64\r\n\r\n"
+	require.False(t, checkRawScreen(t, rawHeader, "emVicmE=\r\n--a:b\r\n\r\ntext\r\n--a:b--\r\n"))
+}
+
+func TestRawScreenFollowsEachByteOfEachCharset(t *testing.T) {
+	t.Parallel()
+	for _, label := range append([]string{"us-ascii"}, singleByteLabels...) {
+		for value := range 256 {
+			checkRawScreen(t, "Content-Type: text/plain; charset="+label+"\r\n\r\n", "ze"+string([]byte{byte(value)})+"bra")
+		}
+	}
+	// A lenient search also reads these characters as others.
+	for term, body := range map[string]string{"kir": "kır", "ikna": "İKNA", "strasse": "STRAẞE", "zebra": "ze\u2060bra", "cafe": "cafe\u0301"} {
+		scan := match.SourceScan{Screen: match.NewScreen(newTermFilter(query.OpMatch, term))}
+		_, isDecided := ScreenRaw(&scan, []byte("\r\n"), []byte(body))
+		require.True(t, isDecided)
+		require.False(t, scan.Screen.Rejects(&scan.State), term)
 	}
 }
 

@@ -104,13 +104,13 @@ var (
 	obscuringPieces = []string{
 		"\r\n", "\n ", "\r", "\r\n\t", "=\n", "\\\n  ", "<b>", "</b>", "<br>", " <p> ", "<td>", "<!-- x -->", "<sup>1</sup>", "<del>x</del>", "<x y='>'>",
 		"<style>x</style>", `<a b="'" c='>'>`, `<a b=c="d e=">">`, "<<b>i>", `<a="b c=">">`,
-		"\u00ad", "\u200b", "&shy;", "&nbsp;", "%0A%20", "&lt;i&gt;", "&#10; ", "?20", "\n88,", "\n> ", " \n", " ", "\x00", "\x1b[0m", `"`, "(c)", "<a@b>",
+		"\u00ad", "\u200b", "&shy;", "&nbsp;", "%0A%20", "&lt;i&gt;", "&#10; ", "?20", "=00", "%00", `\n `, "\n88,", "\n> ", " \n", " ", "\x00", "\x1b[0m", `"`, "(c)", "<a@b>",
 	}
 	// textPieces holds words, escapes, and the texts that make a part unsearchable.
 	textPieces = []string{
 		"ze", "bra", "x", "47", "11", "A1", " ", " ", "\n", ";", "#", "&", "%", "=", "?", "<", ">", ":", "-", "/", "'", ",", "@", "é", "ı", "ｚ", "ﬃ", "ß", "Ã", "¼", "\u212a", "\u0301", "þ", "語",
 		"\xe9", "\xdf", "\x82", "\x9c", "%41", "%25", "%26", "%3B", "%3D", "%2D", "%C3", "%9F", "%C3%9F", "%DF", "=C3", "=9F", "=DF", "=20", "=25", "=41", "&amp;", "&#97;", "&szlig;",
-		"&szlig", "szlig", "&Atilde;", "&#159;", `\t`, `\u0041`, `\\`, `\T\`, "=?utf-8?B?emVicmE=?=", "aHR0cDovL3plYnJh", "http-3A__-7Aebra", "/v2/url?u=-7Aebra",
+		"&szlig", "szlig", "&Atilde;", "&#159;", `\t`, `\n`, `\`, "&#115;", "%34", "%48", "&#35;", `\u0041`, `\\`, `\T\`, "=?utf-8?B?emVicmE=?=", "aHR0cDovL3plYnJh", "http-3A__-7Aebra", "/v2/url?u=-7Aebra",
 		"/v3/__*ebra__;eg!", ":: emVicmE=\n", "\n1 CONC ", "\n:20:", "\n1/", ">20", "'ABC+", "<!--", "-->", "<a href=", "<script>'", "<a srcdoc='", "<rt>", "<sub>",
 		"-----BEGIN PGP MESSAGE-----", "(This file must be converted with BinHex", "\nbegin 644 a\nM86)C\n", "\nContent-Transfer-Encoding:", ";base64,", "%PDF-",
 		"\n" + strings.Repeat("w", 30), "http://" + strings.Repeat("w", 55), "/O=NORTH/CN=LEE",
@@ -215,6 +215,7 @@ func TestRawScreenFollowsEachByteOfEachCharset(t *testing.T) {
 
 func FuzzRawScreen(f *testing.F) {
 	f.Add([]byte("\x02\x03\x02\x22\x01\x28\x01\x02\x05\x06"), "")
+	f.Add([]byte{0}, "bra==00DFbra")
 	f.Add([]byte{2}, "ze<b>br&#97; %4\n 1")
 	f.Fuzz(func(t *testing.T, choices []byte, otherBody string) {
 		rawHeader, body := generateRawMessage(func(count int) (choice int) {

@@ -68,7 +68,8 @@ type hazardTables struct {
 	firstBits, lastBits, lineStartBits, equalsSignBits uint64
 	// afterWordBits are the firstBits that may be set after a letter or a digit.
 	afterWordBits uint64
-	subfieldBit   uint64
+	// referenceBits are those of the hazards that start with an ampersand, and subfieldBit is the first of subfieldPattern.
+	referenceBits, subfieldBit uint64
 }
 
 var hazards = func() (tables hazardTables) {
@@ -77,6 +78,9 @@ var hazards = func() (tables hazardTables) {
 		tables.firstBits |= bit
 		if !slices.Equal(pattern, swiftTagPattern) {
 			tables.afterWordBits |= bit
+		}
+		if pattern[0] == "&" {
+			tables.referenceBits |= bit<<len(pattern) - bit
 		}
 		if slices.Equal(pattern, subfieldPattern) {
 			tables.subfieldBit = bit

@@ -4,7 +4,7 @@
 //   - A byte other than an ASCII letter is deleted, or becomes a separator.
 //   - The bytes from a "<" to any later ">" are deleted.
 //   - A separator is inserted between a digit and a letter.
-//   - One of the listed escapes is decoded, and gives no ASCII letter or digit.
+//   - One of the listed escapes is decoded.
 //
 // match.SourceScan follows these steps. A text that may need any other has a hazard. A new rule of decoding must stay within the
 // steps or add a hazard, which FuzzRawScreen in package email checks.
@@ -17,6 +17,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/fedsearch/fedsearch/internal/base/backslash"
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/base/simd"
 )
@@ -50,7 +51,7 @@ func (s *Scanner) ScanText(escapes []reading.Alternative, text []byte) (_ []read
 		switch value := text[index]; {
 		case value >= utf8.RuneSelf:
 			length = s.readCharacter(text[index:])
-		case value == '&' || value == '%' || value == '=':
+		case value == '&' || value == '%' || value == '=' || value == '\\':
 			decoded, length = s.readEscape(text[index:])
 		case isControl(value):
 			s.hasHazard = true
@@ -180,11 +181,18 @@ func (s *Scanner) readCharacter(text []byte) int {
 
 // readEscape reads the escape at the start of text. If there is none, it reads one byte and returns "".
 func (s *Scanner) readEscape(text []byte) (decoded string, length int) {
-	if text[0] == '&' {
+	switch {
+	case text[0] == '&':
 		decoded, length = s.decodeReference(text)
-	} else if text[0] == '%' || len(text) > 2 && isUpperHex(text[1]) && isUpperHex(text[2]) {
+	case text[0] == '\\':
+		if len(text) > 1 && strings.IndexByte("bfnrt", text[1]) >= 0 {
+			character, _ := backslash.DecodeEscape(string(text[:2]))
+			decoded, length = string(character), 2
+		}
+	case text[0] == '%' || len(text) > 2 && isUpperHex(text[1]) && isUpperHex(text[2]):
 		decoded, length = decodeHexEscape(text)
 	}
+	earlierBits := s.partial
 	if length == 0 || text[0] == '=' {
 		s.step(text[0])
 	}
@@ -193,7 +201,7 @@ func (s *Scanner) readEscape(text []byte) (decoded string, length int) {
 	}
 	if text[0] == '=' {
 		// An encoder of quoted-printable escapes no letter or digit, and a longer number is a value.
-		s.partial &^= hazards.equalsSignBits
+		s.partial &^= hazards.equalsSignBits &^ earlierBits
 		if isAlphanumeric(decoded[0]) || len(text) > 3 && isDigit(text[1]) && isDigit(text[2]) && isDigit(text[3]) {
 			return "", 1
 		}
@@ -201,8 +209,12 @@ func (s *Scanner) readEscape(text []byte) (decoded string, length int) {
 	switch first := decoded[0]; {
 	case first >= utf8.RuneSelf:
 		s.readCharacter([]byte(decoded))
-	case isAlphanumeric(first) || first == 0 || first == '\x1b' || isControl(first) && text[0] == '&':
+	case first == '\x1b', isControl(first) && text[0] == '&':
 		s.hasHazard = true
+	case isAlphanumeric(first) && s.partial&hazards.referenceBits != 0: // It may complete a reference without a semicolon.
+		s.hasHazard = true
+	case first == 0:
+		s.step(symbolOther) // It may be deleted.
 	default:
 		s.readSymbol(first)
 		// A document in a comment is decoded twice.

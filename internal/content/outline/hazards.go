@@ -68,8 +68,8 @@ type hazardTables struct {
 	firstBits, lastBits, lineStartBits, equalsSignBits uint64
 	// afterWordBits are the firstBits that may be set after a letter or a digit.
 	afterWordBits uint64
-	// referenceBits are those of the hazards that start with an ampersand, and subfieldBit is the first of subfieldPattern.
-	referenceBits, subfieldBit uint64
+	// subfieldBit is the first bit of subfieldPattern.
+	subfieldBit uint64
 }
 
 var hazards = func() (tables hazardTables) {
@@ -78,9 +78,6 @@ var hazards = func() (tables hazardTables) {
 		tables.firstBits |= bit
 		if !slices.Equal(pattern, swiftTagPattern) {
 			tables.afterWordBits |= bit
-		}
-		if pattern[0] == "&" {
-			tables.referenceBits |= bit<<len(pattern) - bit
 		}
 		if slices.Equal(pattern, subfieldPattern) {
 			tables.subfieldBit = bit

@@ -4,7 +4,7 @@
 //   - A byte other than an ASCII letter is deleted, or becomes a separator.
 //   - The bytes from a "<" to any later ">" are deleted.
 //   - A separator is inserted between a digit and a letter.
-//   - One of the listed escapes is decoded.
+//   - One of the listed escapes is decoded, and gives no ASCII letter or digit.
 //
 // match.SourceScan follows these steps. A text that may need any other has a hazard. A new rule of decoding must stay within the
 // steps or add a hazard, which FuzzRawScreen in package email checks.
@@ -181,17 +181,7 @@ func (s *Scanner) readCharacter(text []byte) int {
 
 // readEscape reads the escape at the start of text. If there is none, it reads one byte and returns "".
 func (s *Scanner) readEscape(text []byte) (decoded string, length int) {
-	switch {
-	case text[0] == '&':
-		decoded, length = s.decodeReference(text)
-	case text[0] == '\\':
-		if len(text) > 1 && strings.IndexByte("bfnrt", text[1]) >= 0 {
-			character, _ := backslash.DecodeEscape(string(text[:2]))
-			decoded, length = string(character), 2
-		}
-	case text[0] == '%' || len(text) > 2 && isUpperHex(text[1]) && isUpperHex(text[2]):
-		decoded, length = decodeHexEscape(text)
-	}
+	decoded, length = s.decodeEscape(text)
 	earlierBits := s.partial
 	if length == 0 || text[0] == '=' {
 		s.step(text[0])
@@ -209,9 +199,7 @@ func (s *Scanner) readEscape(text []byte) (decoded string, length int) {
 	switch first := decoded[0]; {
 	case first >= utf8.RuneSelf:
 		s.readCharacter([]byte(decoded))
-	case first == '\x1b', isControl(first) && text[0] == '&':
-		s.hasHazard = true
-	case isAlphanumeric(first) && s.partial&hazards.referenceBits != 0: // It may complete a reference without a semicolon.
+	case isAlphanumeric(first), first == '\x1b', isControl(first) && text[0] == '&':
 		s.hasHazard = true
 	case first == 0:
 		s.step(symbolOther) // It may be deleted.
@@ -221,6 +209,22 @@ func (s *Scanner) readEscape(text []byte) (decoded string, length int) {
 		s.hasHazard = s.hasHazard || first == '&' && startsWithBareReference(text[length:])
 	}
 	return decoded, length
+}
+
+// decodeEscape returns the length 0 unless text starts with an escape that a SourceScan can follow.
+func (s *Scanner) decodeEscape(text []byte) (decoded string, length int) {
+	switch {
+	case text[0] == '&':
+		return s.decodeReference(text)
+	case text[0] == '\\':
+		if len(text) > 1 && strings.IndexByte("bfnrt", text[1]) >= 0 {
+			character, _ := backslash.DecodeEscape(string(text[:2]))
+			return string(character), 2
+		}
+	case text[0] == '%' || len(text) > 2 && isUpperHex(text[1]) && isUpperHex(text[2]):
+		return decodeHexEscape(text)
+	}
+	return "", 0
 }
 
 // decodeReference decodes a reference to one character that ends in a semicolon. Otherwise length is 0.

@@ -133,6 +133,17 @@ func generateRawMessage(choose func(count int) int) (rawHeader, body string) {
 			index := choose(len(text) + 1)
 			text = text[:index] + obscuringPieces[choose(len(obscuringPieces))] + text[index:]
 		}
+		// Lines of equal width and the segments of EDIFACT are joined, and padded ones have breaks beside their numbers.
+		switch choose(6) {
+		case 0:
+			var padded strings.Builder
+			for line := range strings.Lines(text) {
+				fmt.Fprintf(&padded, "%*s", 65, line)
+			}
+			return padded.String() + "\n"
+		case 1:
+			return "'ABC+ " + text
+		}
 		return text
 	}
 	generatePart := func() (header, body string) {

@@ -79,3 +79,29 @@ func TestWithheldContentChangesNoPage(t *testing.T) {
 		withheldCount.Store(0)
 	}
 }
+
+func TestFailureThatMovesThePageEndIsAwaitedOnce(t *testing.T) {
+	t.Parallel()
+	var sites []*testSite
+	var entries []string
+	for index := range 2 {
+		_, entry := serveSimulator(t, federation.Settings{"seed": index + 1, "row_count": 300, "max_page_size": 100, "fixed_page_size": true})
+		sites = append(sites, startSite(t, 1, entry))
+		entries = append(entries, sites[index].entries...)
+	}
+	node := newEngine(t, entries...)
+	nextToken := fetchPage(t, node, api.SearchRequest{Query: "*", Order: api.OrderNewest, PageSize: new(20)}).NextPageToken
+	sites[1].intercept.Store(new(func(_ int, writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		writer.WriteHeader(http.StatusForbidden)
+	}))
+	sites[0].requestCount.Store(0)
+	sites[1].requestCount.Store(0)
+	page := fetchPage(t, node, api.SearchRequest{PageToken: nextToken, AllowIncomplete: true})
+	require.Len(t, page.Rows, 20)
+	for _, row := range page.Rows {
+		assert.NotEmpty(t, row.Fields)
+	}
+	require.Len(t, page.UnavailableSources, 1)
+	assert.EqualValues(t, 2, sites[0].requestCount.Load(), "the page is merged again")
+	assert.EqualValues(t, 1, sites[1].requestCount.Load())
+}

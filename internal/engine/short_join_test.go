@@ -151,6 +151,7 @@ func (c *refusingConnector) FetchPage(ctx context.Context, request source.PageRe
 		return source.Cursor{}, failure
 	}
 	if request.Cursor.Valid && request.Limit == 1 {
+		time.Sleep(time.Millisecond) // The other second read of the join is in flight too, and is no further read.
 		c.isRefusing.Store(true)
 	}
 	return c.Connector.FetchPage(ctx, request, yield)

@@ -163,6 +163,12 @@ func (r *Poller) updateCalls(ctx context.Context, reads []*iterator.Read) {
 		abandoned.abandon()
 	}
 	r.hasWaited = r.hasWaited || !r.calls[0].isPipelined
+	if r.MaxConcurrency == 1 { // The source serves one read at a time, and a join is safest in the order of the plan.
+		if r.calls[0].poller == nil {
+			r.calls[0].send(ctx, r, 0)
+		}
+		return
+	}
 	// The first is sent last, because a Reader waits for its reply at once.
 	for sequence := 1; sequence <= len(r.calls); sequence++ {
 		if planned := r.calls[sequence%len(r.calls)]; planned.poller == nil {

@@ -18,10 +18,11 @@ type segmentChecks struct {
 	resultCap *resultCapCheck
 	// isTailStartChecked is true once no row with a key was found after the first rows of the trailing segment.
 	// Otherwise suspectDigest, if not zero, is that of a reply after which there was one, and suspectCount counts
-	// those.
+	// those. isSuspectRepeated is true if the last two were equal.
 	isTailStartChecked bool
 	suspectDigest      uint32
 	suspectCount       int
+	isSuspectRepeated  bool
 }
 
 // canProbeTail reports whether the position lacks what a probe can say of the rows without a key.
@@ -103,7 +104,7 @@ func (r *RangeIterator) needsTailStartCheck(due *keyRange, reply *Reply) bool {
 }
 
 // checkTailStart looks for a row with a key after reply, whose read is then repeated. Arrivals also explain such a row,
-// unless that read gives the same rows again.
+// unless that read gives the same rows twice more. Its first repetition is sent beside the probe, and may precede the arrivals.
 func (r *RangeIterator) checkTailStart(due *keyRange, reply *Reply) {
 	checks, lastKey := &r.checks, due.getProof().key
 	digest := addRowsToDigest(uint32(xxh3.HashString(due.read.Cursor.Value)), reply.Rows)
@@ -114,12 +115,12 @@ func (r *RangeIterator) checkTailStart(due *keyRange, reply *Reply) {
 		checks.isTailStartChecked = !isFound
 		switch checks.suspectCount++; {
 		case !isFound:
-		case digest == checks.suspectDigest:
+		case digest == checks.suspectDigest && checks.isSuspectRepeated:
 			return r.rules.newMisplacedRowError()
 		case checks.suspectCount == maxSegmentCheckCount:
 			return source.Errorf(api.SourceChanged, "its rows moved during each attempt to find the end of those with a key")
 		}
-		checks.suspectDigest = digest
+		checks.suspectDigest, checks.isSuspectRepeated = digest, digest == checks.suspectDigest
 		return nil
 	})
 }

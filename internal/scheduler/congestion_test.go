@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -61,6 +62,38 @@ func TestOverloadOfASourceWithoutLimitsQueuesFairlyOnTheNode(t *testing.T) {
 		assert.Zero(t, after.failedCount)
 		assert.Less(t, after.maxLatency, 200*time.Millisecond)
 	})
+}
+
+func TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether(t *testing.T) {
+	for seed := range uint64(3) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newModelSource(conditions{roundTrip: 100 * time.Millisecond, workerCount: 4, rowTime: 40 * time.Millisecond})
+			var calls sync.WaitGroup
+			lightResults := make([]*loadResult, 3)
+			for index := range lightResults {
+				p, random := newPolicy(config.Source{}, 1), rand.New(rand.NewPCG(seed, uint64(index)))
+				calls.Go(func() {
+					for endTime := time.Now().Add(25 * time.Second); time.Now().Before(endTime); {
+						rate := 67.0
+						if time.Until(endTime) > 20*time.Second {
+							rate = 23
+						}
+						calls.Go(func() { offerLoad(&calls, p, s, "busy", 1, time.Nanosecond) })
+						time.Sleep(scale(time.Second, random.ExpFloat64()/rate))
+					}
+				})
+				calls.Go(func() {
+					time.Sleep(15 * time.Second)
+					lightResults[index] = offerLoad(&calls, p, s, "light", 1, 10*time.Second)
+				})
+			}
+			calls.Wait()
+			for _, light := range lightResults {
+				assert.Zero(t, light.failedCount, seed)
+				assert.Less(t, light.maxLatency, 2500*time.Millisecond, seed)
+			}
+		})
+	}
 }
 
 func TestSourceThatBecomesSlowWithoutAQueueServesEveryRead(t *testing.T) {

@@ -34,6 +34,9 @@ const (
 	burstDuration     = 5 * time.Second
 )
 
+// lightDialer gives the second caller an address of its own.
+var lightDialer = &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+
 // overloadKinds holds the kinds of page, each with the walks that just saturate one core in a closed loop.
 var overloadKinds = []struct {
 	name, group string
@@ -93,8 +96,7 @@ func startOverloadRun(b *testing.B, group, protocol string) *overloadRun {
 	target, err := workload.StartTarget(b.Context(), options, engines)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, target.Cluster.Close()) })
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	run := &overloadRun{B: b, target: target, group: group, lightTransport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: 100}}
+	run := &overloadRun{B: b, target: target, group: group, lightTransport: &http.Transport{DialContext: lightDialer.DialContext, MaxIdleConnsPerHost: 100}}
 	if protocol != "" {
 		run.startSecureNode(protocol == "h2")
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -69,8 +70,8 @@ func (r *overloadRun) startSecureNode(usesHTTP2 bool) {
 	require.NoError(r, node.Start())
 	r.Cleanup(func() { _ = node.Wait() }) // The end of the context has killed it.
 
-	newTransport := func(name string, userCount int) http.RoundTripper {
-		created := &bearerTransport{Transport: &http.Transport{MaxIdleConnsPerHost: overloadWalkCount, DisableCompression: true}}
+	newTransport := func(name string, userCount int, dialer *net.Dialer) http.RoundTripper {
+		created := &bearerTransport{Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: overloadWalkCount, DisableCompression: true}}
 		created.TLSClientConfig = holder.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 		created.ForceAttemptHTTP2 = usesHTTP2
 		for index := range userCount {
@@ -79,7 +80,7 @@ func (r *overloadRun) startSecureNode(usesHTTP2 bool) {
 		}
 		return created
 	}
-	r.transport, r.lightTransport = newTransport("user", signedInUserCount), newTransport("light", 1)
+	r.transport, r.lightTransport = newTransport("user", signedInUserCount, new(net.Dialer)), newTransport("light", 1, lightDialer)
 	require.Eventually(r, func() bool { return balancer.IsReady(r.Context(), r.transport, "https://"+address+"/readyz") }, time.Minute, 50*time.Millisecond)
 	target := *r.target
 	target.Cluster, target.EngineURLs, target.BalancerURLs = nil, nil, []string{"https://" + address}

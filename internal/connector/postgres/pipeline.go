@@ -31,7 +31,7 @@ type pipeline struct {
 	driver *pgconn.PgConn
 	// monitor is that of the transaction whose reply is being read, or nil.
 	monitor atomic.Pointer[source.Monitor]
-	// isBroken is true once a reply was left unread.
+	// isBroken is true while a reply is being read, and for good once one was left unread.
 	isBroken atomic.Bool
 
 	mutex sync.Mutex
@@ -96,11 +96,13 @@ func (p *pipeline) run(ctx context.Context, request []byte, readRow func(firstCo
 	p.monitor.Store(&monitor)
 	defer p.monitor.Store(nil)
 	stop := context.AfterFunc(ctx, func() { _ = p.driver.Conn().SetDeadline(time.Now()) })
+	defer stop()
+	p.isBroken.Store(true) // It stays so if readRow panics.
 	isComplete, err := p.readReply(profile.FromContext(ctx), readRow)
 	if !stop() || !isComplete {
-		p.isBroken.Store(true)
 		return cmp.Or(err, classifyError(ctx.Err()))
 	}
+	p.isBroken.Store(false)
 	return err
 }
 

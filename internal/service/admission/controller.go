@@ -69,13 +69,17 @@ func (c *controller) getMinRate() float64 { return minRateShare * max(c.busyCore
 // hasCredit reports whether a request may start. One of any cost may, and leaves a debt.
 func (c *controller) hasCredit(now time.Time) bool {
 	rate := c.rate
-	// A sample that is overdue counts before it arrives.
-	if lag := c.getLag(max(c.lastSample.delay, now.Sub(c.lastSampleTime)-probeInterval)); lag > maxLag {
+	if lag := c.getCurrentLag(now); lag > maxLag {
 		rate = max(min(rate, c.meanStartedRate)*float64(maxLag)/float64(lag), c.getMinRate())
 	}
 	c.credit = min(c.credit+rate*now.Sub(c.creditTime).Seconds(), rate*burstDuration.Seconds())
 	c.creditTime = now
 	return c.credit > 0
+}
+
+// getCurrentLag counts a sample that is overdue before it arrives.
+func (c *controller) getCurrentLag(now time.Time) time.Duration {
+	return c.getLag(max(c.lastSample.delay, now.Sub(c.lastSampleTime)-probeInterval))
 }
 
 func (c *controller) getLag(delay time.Duration) time.Duration {

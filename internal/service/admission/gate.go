@@ -11,8 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 )
@@ -56,6 +58,8 @@ type Gate struct {
 	isProbing       bool
 	lastRequestTime time.Time
 
+	handshakeLimiters *simplelru.LRU[string, *rate.Limiter]
+
 	isShedding bool
 	// requestCount and refusalCount count from shedStartTime.
 	shedStartTime              time.Time
@@ -75,6 +79,7 @@ func New(registerer prometheus.Registerer) (*Gate, error) {
 
 func newGate(registerer prometheus.Registerer) *Gate {
 	g := &Gate{queue: newQueue(), delaySlots: semaphore.NewWeighted(maxDelayedCount)}
+	g.handshakeLimiters, _ = simplelru.NewLRU[string, *rate.Limiter](maxAddressCount, nil) // It fails only for a size below 1.
 	g.registerMetrics(registerer)
 	return g
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -261,5 +262,26 @@ func TestScansAmongTheCheapPagesOfOneCallerCostNoThroughput(t *testing.T) {
 		assert.Less(t, normal.refusalCount, len(normal.latencies)/100)
 		assert.Greater(t, float64(len(overload.latencies)), 0.85*peak*10)
 		assert.Less(t, overload.getP99(), 450*time.Millisecond)
+	})
+}
+
+func TestHandshakesOfOneAddressArePacedOnlyWhileRequestsWait(t *testing.T) {
+	runSimulation(t, func(t *testing.T, n *simulatedNode) {
+		ratePerSecond := handshakeRate * runtime.GOMAXPROCS(0)
+		measureHandshakes := func(host string, count int) time.Duration {
+			startTime := time.Now()
+			for range count {
+				require.NoError(t, n.gate.waitForHandshake(t.Context(), host))
+			}
+			return time.Since(startTime)
+		}
+		n.closeGate(t)
+		assert.Zero(t, measureHandshakes("balancer", 2*ratePerSecond))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		n.tasks.Go(func() { assert.ErrorIs(t, n.gate.Admit(ctx, "a"), context.Canceled) })
+		synctest.Wait()
+		assert.Greater(t, measureHandshakes("balancer", 2*ratePerSecond), time.Second)
+		assert.Zero(t, measureHandshakes("health check", 1))
 	})
 }

@@ -159,6 +159,9 @@ func (g *Gateway) serveListener(ctx context.Context, listener net.Listener) erro
 			return g.current.Load().access.tlsConfig, nil
 		}}
 	}
+	if g.gate != nil {
+		tlsConfig = g.gate.PaceHandshakes(tlsConfig)
+	}
 	g.logger.Info("listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "source_count", len(first.upstreamByName))
 	server := daemon.NewHTTPServer(g.followPeers(ctx), tlsConfig, g.logger)
 	if err := server.Serve(ctx, listener); err != nil {

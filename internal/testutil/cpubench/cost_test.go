@@ -10,14 +10,15 @@ import (
 
 const minPageCount, roundCount = 8, 4
 
-// costLimit bounds the means over the pages of one kind. The limits on allocations are about a tenth above the measured values.
+// costLimit bounds the means over the pages of one kind. The limits on allocations are a tenth above the measured values,
+// and a fifth for the small pushed page, in which the periodic work of the node shows most.
 type costLimit struct{ requestCount, allocationCount, allocatedKilobytes float64 }
 
 var costLimitByKind = map[string]costLimit{
-	"pushed": {5, 860, 230},
-	"newest": {40, 4700, 880},
-	"first":  {60, 6600, 1150},
-	"scan":   {38, 4500, 4500},
+	"pushed": {5, 840, 220},
+	"newest": {40, 4500, 960},
+	"first":  {60, 6550, 1120},
+	"scan":   {38, 4400, 3800},
 }
 
 // TestPageCost counts what a real node spends on pages that it serves one at a time. Without hedges and collections, the counts do

@@ -12,7 +12,7 @@ const (
 	// with priorResumeCount resumes, and are halved at maxResumeCount.
 	minFallbackShare, priorResumeCount, maxResumeCount = 0.015, 8, 512
 	// maxHiddenLatencyShare is the share of the slowest source's latency up to which two round trips to another delay no page much.
-	maxHiddenLatencyShare = 0.6
+	maxHiddenLatencyShare = 0.55
 )
 
 // fallbackHistory counts the resumes of one source on this node. Concurrent updates may be lost.

@@ -7,7 +7,7 @@ import (
 const (
 	// shortReplyFactor multiplies the limit for a source that has sent a short reply, which is often a part of the
 	// limit. Beyond maxWidenedRows, large rows would exceed what a reply may keep.
-	shortReplyFactor, maxWidenedRows = 8, 128
+	shortReplyFactor, minWidenedRows, maxWidenedRows = 8, 80, 128
 	// maxLazySkip is the number of rows that an opaque cursor may lag behind its position before a second request moves
 	// it. journal/decisions/positions.md has the measurements.
 	maxLazySkip = 4
@@ -197,7 +197,7 @@ func (r *cursorReader) widenRequest(missingRows int64) int64 {
 }
 
 func widenForShortReplies(missingRows int64) int64 {
-	return max(missingRows, min(missingRows*shortReplyFactor, maxWidenedRows))
+	return max(missingRows, min(max(missingRows*shortReplyFactor, minWidenedRows), maxWidenedRows))
 }
 
 // getPlannedOverlap returns the number of rows by which a request that is planned before the previous reply overlaps

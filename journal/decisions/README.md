@@ -28,6 +28,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [frontier](frontier.md) | A frontier, a window and a catalog: 1,000 sources in one token |
 | [gateway-parity](gateway-parity.md) | A gateway that changes nothing but speed |
 | [gateway](gateway.md) | Gateway: reporting progress without breaking the order |
+| [gray-failures](gray-failures.md) | Slow and failing connections, hosts and peers |
 | [hedging](hedging.md) | Hedging |
 | [horizon](horizon.md) | The horizon: whom the next page of a time order asks |
 | [imap-download-budget](imap-download-budget.md) | A daily download budget for Gmail |

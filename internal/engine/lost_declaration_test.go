@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,5 +59,39 @@ func TestStartAtAKeyKeepsTheRowsWithoutATimeThatEndAnUndeclaredSource(t *testing
 					"%+v, %s from %s: %d rows, expected %d", test, order, startTime, len(actual), len(expected))
 			}
 		}
+	}
+}
+
+// The rows without a time that lead an undeclared source tie with its first time, and so come again with those ties.
+func TestLeadingRowsWithoutATimeThatComeAgainDelayNoOtherRow(t *testing.T) {
+	const untimedCount, tieCount = 3, 4
+	for seed := range 200 {
+		random := newRandom(uint64(seed))
+		listed, other := newListSource(query.Field{Name: source.TimeField, Type: query.Time}), newListSource(pushedTimeField)
+		listed.declare(source.NullKeysUndeclared)
+		listed.capabilities.MaxPageSize, listed.capabilities.OrdersTiesByID = []int{2, 3, 100}[seed%3], random.IntN(2) == 0
+		listed.capabilities.CursorType = undeclaredTailCursorTypes[seed%2]
+		for id := range untimedCount {
+			listed.rows = append(listed.rows, fmt.Sprintf(`{"id":"%d"}`, 100+2*id))
+		}
+		for id := range 3 * tieCount {
+			listed.rows, other.rows = append(listed.rows, formatTimedRow(2*id+2, id/tieCount*tieCount)), append(other.rows, formatTimedRow(id, id))
+		}
+		node := newListEngine(t, listed, other)
+		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1 + random.IntN(untimedCount+tieCount+2))})
+		switch index := random.IntN(untimedCount + tieCount); {
+		case random.IntN(2) == 0:
+			listed.rows = slices.Delete(listed.rows, index, index+1+random.IntN(3))
+		case index < untimedCount:
+			listed.rows = slices.Insert(listed.rows, index, fmt.Sprintf(`{"id":"%d"}`, 99+2*index))
+		default:
+			listed.rows = slices.Insert(listed.rows, index, formatTimedRow(2*(index-untimedCount)+1, 0))
+		}
+		rows, _, err := readUntilRefusal(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(1 + random.IntN(8))})
+		require.NoError(t, err)
+		hasLaterTime := func(row api.Row) bool {
+			return !strings.Contains(string(row.Fields), baseTime.Format(time.RFC3339)) && len(row.Fields) > len("{}")
+		}
+		assert.Empty(t, selectRows(rows, func(row api.Row) bool { return row.Late && hasLaterTime(row) }), "seed %d", seed)
 	}
 }

@@ -95,6 +95,7 @@ func (r *cursorReader) newEmptyBatch() (*Batch, error) {
 
 // buildBatch returns the batch of the rows of resumer, which start at the index start of reply and follow earlier.
 func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start int, earlier []ScannedRow) *Batch {
+	startKey := r.lowerBound
 	batch := &Batch{RowCount: len(resumer.rows), Resumer: resumer, Rows: r.assignKeys(resumer.rows, earlier)}
 	batch.LowerBound = r.lowerBound
 	if batch.RowCount == 0 {
@@ -107,6 +108,8 @@ func (r *cursorReader) buildBatch(reply *Reply, resumer *cursorResumer, start in
 		match.MayRepeat = match.MayRepeat || repeats != nil && repeats[match.Index]
 		if r.usesKeys() {
 			match.Key, match.LacksKey = batch.Rows[match.Index].Key, match.LacksKey || !match.Key.HasValue()
+			// A row that comes again with the ties of the position may lead the stream, and must not delay the rows after it.
+			match.IsKeyUnreadable = match.IsKeyUnreadable || match.LacksKey && match.MayRepeat && match.Key == startKey
 		}
 	}
 	for index := range batch.UnreadRows {

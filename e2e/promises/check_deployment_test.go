@@ -22,8 +22,8 @@ func (c *checker) checkOutput(kind string, output []byte) {
 		if contentPattern.Match(line) || tokenPattern.Match(line) {
 			c.addViolation(promiseNoStoredRow, "a %s line has a row, a cursor or a token: %.400s", kind, line)
 		}
-		if bytes.Contains(line, []byte("goroutine ")) && kind == "log" {
-			c.addViolation(promiseKeptPosition, "a process panicked: %.400s", line)
+		if (bytes.Contains(line, []byte("goroutine ")) || bytes.Contains(line, []byte(`"level":"ERROR"`))) && kind == "log" {
+			c.addViolation(promiseKeptPosition, "a process panicked or had an internal error: %.400s", line)
 		}
 	}
 }

@@ -9,7 +9,11 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/sim/cluster"
+	"github.com/fedsearch/fedsearch/internal/sim/link"
 )
+
+// siteLinks lead to the sites. A node asks for its replies in stripes over those that lose packets.
+var siteLinks = [...]link.Settings{{Off: true}, {RoundTrip: 30 * time.Millisecond, LossPercent: 0.3}, {RoundTrip: 60 * time.Millisecond, LossPercent: 1}}
 
 // The fault of one replica is no outage, so a page that names a source because of it is a violation.
 func TestPromisesHoldWhileGatewayReplicasFail(t *testing.T) {
@@ -21,9 +25,13 @@ func TestPromisesHoldWhileGatewayReplicasFail(t *testing.T) {
 
 // startReplicatedSites starts sources of every kind, all of them behind gateways.
 func (d *deployment) startReplicatedSites(t *testing.T, random *rand.Rand) {
-	const siteCount = 3
+	const siteCount = len(siteLinks)
 	for index := range siteCount {
-		d.sites = append(d.sites, &site{proxies: []*peerProxy{listenForPeers(t), listenForPeers(t)}, hasPeers: index > 0})
+		added := &site{proxies: []*peerProxy{listenForPeers(t), listenForPeers(t)}, hasPeers: index == 0}
+		for _, proxy := range added.proxies {
+			proxy.listener = link.NewListener(proxy.listener, siteLinks[index])
+		}
+		d.sites = append(d.sites, added)
 	}
 	for index := range sourceCount {
 		settings := drawSettings(random, index)

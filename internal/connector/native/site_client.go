@@ -196,6 +196,9 @@ func (r *replica) openReply(ctx context.Context, call *siteCall, weight int) (*s
 	response, err := r.server.Send(replyContext, &stripe.Request{ //nolint:bodyclose // Release closes it.
 		Header: call.header, Body: call.body, Weight: weight, PostWhole: postWhole, IsInsideWrite: reply.frames.IsInsideBlock,
 	})
+	if err != nil { // A stripe may be cut before enough others have begun.
+		err = network.ClassifyError(err)
+	}
 	r.recordResponse(replyContext, err)
 	if err != nil {
 		cancel(nil)

@@ -3,11 +3,15 @@ package gateway_test
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +19,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
+	"github.com/fedsearch/fedsearch/internal/sim/link"
 )
 
 // cutNextReply makes the next reply of remote end after the first half of its frames.
@@ -80,4 +85,42 @@ func TestCutReplyOfASourceThatChangesLosesAndRepeatsNoRow(t *testing.T) {
 		actual := newWalk(node, "*", api.OrderOldest, ticketCount).readRows(t, math.MaxInt)
 		assert.Equal(t, expected, actual[slices.Index(actual, expected[0]):], "changed after %d requests", requestCount)
 	}
+}
+
+func TestStripeThatIsCutBeforeTheOthersBeginFailsNoPage(t *testing.T) {
+	t.Parallel()
+	_, entry := serveSimulator(t, federation.Settings{"row_count": 300, "mean_row_bytes": 1000})
+	expected := newWalk(newEngine(t, entry), "*", api.OrderNewest, 100).readRows(t, math.MaxInt)
+	opened, err := loadGateway(t, "source_timeout: 1m", entry, io.Discard)
+	require.NoError(t, err)
+	var cutID atomic.Pointer[string]
+	listener := listen(t, link.Settings{RoundTrip: 60 * time.Millisecond, LossPercent: 1})
+	serveSource(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		parameters := request.URL.Query()
+		if dataCount, _ := strconv.Atoi(parameters.Get("k")); dataCount > 1 {
+			cutID.CompareAndSwap(nil, new(parameters.Get("id")))
+		}
+		if id := cutID.Load(); id == nil || *id != parameters.Get("id") {
+			opened.ServeHTTP(writer, request)
+			return
+		}
+		if parameters.Get("i") == "0" {
+			writer.Header().Set("Fedsearch-Execution", "cut")
+			_ = http.NewResponseController(writer).Flush()
+		} else {
+			time.Sleep(50 * time.Millisecond)
+		}
+		panic(http.ErrAbortHandler)
+	}), listener, "")
+	node := newEngine(t, printEntry(t, opened, "http://"+listener.Addr().String()))
+	var walkers sync.WaitGroup
+	deadline := time.Now().Add(time.Minute)
+	for range 8 {
+		walkers.Go(func() {
+			for cutID.Load() == nil && assert.True(t, time.Now().Before(deadline)) && !t.Failed() {
+				assert.Equal(t, expected, walkToEnd(t, newWalk(node, "*", api.OrderNewest, 100)))
+			}
+		})
+	}
+	walkers.Wait()
 }

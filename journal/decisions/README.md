@@ -46,6 +46,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [navigation](navigation.md) | Counts, start times and the previous page |
 | [ocr](ocr.md) | OCR at a gateway |
 | [old-tokens](old-tokens.md) | Old tokens are converted once |
+| [page-cpu](page-cpu.md) | The CPU time and the memory of a page |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
 | [positions](positions.md) | A position is a key |

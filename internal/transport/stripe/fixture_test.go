@@ -130,6 +130,7 @@ func newTestClient(t testing.TB, server *httptest.Server) *testClient {
 	c := &testClient{wholePool: httppool.New(options), address: address}
 	go c.wholePool.KeepWarm(t.Context())
 	link, pool := NewLink(200*time.Millisecond), c.wholePool.NewHTTP1Client(address.JoinPath("healthz"))
+	link.path.load = &loadMeter{lateShare: initialLateShare}
 	c.Server = link.AddServer(pool, func(ctx context.Context, query string, header http.Header, body []byte) (*http.Response, error) {
 		return c.postBody(ctx, pool, "/stripe", query, header, body)
 	})

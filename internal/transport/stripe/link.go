@@ -89,6 +89,7 @@ type Server struct {
 // NewLink returns a link without servers. Each must begin a reply at once, and then write at least once in each maxWriteInterval.
 func NewLink(maxWriteInterval time.Duration) *Link {
 	l := &Link{id: rand.Text(), maxWriteInterval: maxWriteInterval, maxSpacing: maxSpacing, selectShape: selectShape}
+	l.path.load = processLoad
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
@@ -143,7 +144,9 @@ func (s *Server) planRequest(request *Request) (first reference, neededCount int
 	}
 	l.warmCount, l.useTime = count, time.Now()
 	s.neededCount += count
-	s.peakCount = max(s.peakCount, float64(s.neededCount))
+	if l.path.load.getLateShare() <= maxDialShare { // Late replies inflate neededCount.
+		s.peakCount = max(s.peakCount, float64(s.neededCount))
+	}
 	if s.maxStripeCount == 0 {
 		return first, count
 	}
@@ -186,7 +189,7 @@ func (l *Link) maintainServers() {
 func (l *Link) checkServers() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.useTime) > idleTimeout {
+	if time.Since(l.useTime) > idleTimeout || l.path.forgetIfOverloaded() {
 		l.warmCount = 0
 		return false
 	}

@@ -106,6 +106,9 @@ func BenchmarkPage(b *testing.B) {
 		for index := range driver.clientsByNode {
 			client := newTestClient(b, server.Server)
 			client.link.selectShape, client.link.maxSpacing = selectorByDesign[*design], *spacing
+			if len(driver.clientsByNode[index]) > 0 { // The links of a node share their load.
+				client.link.path.load = driver.clientsByNode[index][0].link.path.load
+			}
 			driver.clientsByNode[index] = append(driver.clientsByNode[index], client)
 		}
 	}

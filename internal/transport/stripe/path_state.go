@@ -37,6 +37,7 @@ const (
 
 // pathState decides from the timing of replies whether a link needs stripes. The kernel's counters would miss all that is behind a proxy.
 type pathState struct {
+	load *loadMeter
 	// roundTrip is the least recent time to the header of a reply, as of roundTripTime.
 	roundTrip     time.Duration
 	roundTripTime time.Time
@@ -69,7 +70,7 @@ type wholeOutcome struct {
 
 // getNeeds reports whether replies need parity, and whether they need stripes if they are large.
 func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
-	if now.Before(s.suspensionEndTime) {
+	if now.Before(s.suspensionEndTime) || s.load.getLateShare() > minOverloadShare {
 		return false, false
 	}
 	hasSlowStart := (s.dividedReplyCount > 0 || now.Before(s.divisionEndTime)) && s.roundTrip >= minRoundTrip
@@ -82,6 +83,20 @@ func (s *pathState) getFlushDelay() time.Duration { return min(s.roundTrip/10, m
 // getLossDelay returns a delay that every retransmission exceeds.
 func (s *pathState) getLossDelay() time.Duration { return max(s.roundTrip*2/3, minLossDelay) }
 
+// isDelayed reports whether a reply that began after headerDelay has waited for anything.
+func (s *pathState) isDelayed(headerDelay time.Duration) bool {
+	return headerDelay > s.roundTrip+max(s.roundTrip/4, minLossDelay)
+}
+
+// forgetIfOverloaded forgets the evidence of slow start during an overload, and reports whether no reply then needs stripes.
+func (s *pathState) forgetIfOverloaded() bool {
+	isOverloaded := s.load.getLateShare() > minOverloadShare
+	if isOverloaded {
+		s.dividedReplyCount, s.divisionEndTime = 0, time.Time{}
+	}
+	return isOverloaded && s.parityReplyCount == 0
+}
+
 func (s *pathState) addRoundTrip(sample time.Duration, now time.Time) {
 	if !s.roundTripTime.IsZero() {
 		sample = min(sample, s.roundTrip+now.Sub(s.roundTripTime)/roundTripDrift)
@@ -91,14 +106,18 @@ func (s *pathState) addRoundTrip(sample time.Duration, now time.Time) {
 
 // recordWholeReply takes the filter of the reply's server, since the replies of another would hide the stall of a process.
 func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilter, now time.Time) {
+	isComparable := outcome.isAnswered && outcome.isReused && !s.roundTripTime.IsZero()
 	if outcome.isAnswered {
 		s.addRoundTrip(outcome.headerDelay, now)
 	}
 	if s.roundTrip < minRoundTrip {
 		return
 	}
+	if isComparable {
+		s.load.addReply(s.isDelayed(outcome.headerDelay))
+	}
 	// A full window stops a write until the first acknowledgment has returned.
-	if outcome.byteCount > maxWholeBytes && outcome.longestPause > s.roundTrip/2 {
+	if outcome.byteCount > maxWholeBytes && outcome.longestPause > s.roundTrip/2 && s.load.getLateShare() < maxCalmShare {
 		s.dividedReplyCount, s.divisionEndTime = slowStartReplyCount, now.Add(slowStartDuration)
 	}
 	isLate := outcome.headerDelay > s.roundTrip+s.getLossDelay() || outcome.byteCount <= maxWholeBytes && outcome.longestDelay > s.getLossDelay()
@@ -146,7 +165,7 @@ func (s *pathState) countStripedReply() {
 }
 
 func (s *pathState) withdrawReplacement() bool {
-	if s.spentReplacements > replacementBurst-1 {
+	if s.spentReplacements > replacementBurst-1 || s.load.getLateShare() > maxDialShare {
 		return false
 	}
 	s.spentReplacements++
@@ -158,7 +177,8 @@ func (s *pathState) recordStripedHeader(delay time.Duration, isAnswered bool, no
 	if isAnswered {
 		s.addRoundTrip(delay, now)
 	}
-	if s.periodReplyCount++; delay > s.roundTrip+max(s.roundTrip/4, minLossDelay) {
+	s.load.addReply(s.isDelayed(delay))
+	if s.periodReplyCount++; s.isDelayed(delay) {
 		s.periodLateCount++
 	}
 	if s.periodReplyCount < minPeriodReplyCount || now.Before(s.periodEndTime) {

@@ -29,10 +29,12 @@ func TestOnlyAnIsolatedDelayIsTakenForALoss(t *testing.T) {
 		{",,,,L,,,,,,L,,,,", testRoundTrip, true, true},
 		{"....N....", testRoundTrip, false, false},
 		{"....L....", time.Millisecond, false, false},
-		{"W", testRoundTrip, false, true},
-		{"W", time.Millisecond, false, false},
+		{"....W", testRoundTrip, false, true},
+		{"W", testRoundTrip, false, false},
+		{".LL.L.L.W", testRoundTrip, false, false},
+		{"....W", time.Millisecond, false, false},
 	} {
-		var state pathState
+		state := pathState{load: &loadMeter{lateShare: initialLateShare}}
 		var filter isolationFilter
 		now := time.Now()
 		for _, letter := range test.replies {
@@ -57,8 +59,19 @@ func TestOnlyAnIsolatedDelayIsTakenForALoss(t *testing.T) {
 	}
 }
 
+func TestOverloadEndsTheDivisionOfReplies(t *testing.T) {
+	state, now := pathState{load: &loadMeter{}, roundTrip: testRoundTrip, roundTripTime: time.Now(), dividedReplyCount: 100}, time.Now()
+	assert.False(t, state.forgetIfOverloaded())
+	for range 2 * loadSampleCount {
+		state.recordWholeReply(wholeOutcome{headerDelay: 3 * testRoundTrip, isAnswered: true, isReused: true}, &isolationFilter{}, now)
+	}
+	assert.True(t, state.forgetIfOverloaded())
+	_, needsStripes := state.getNeeds(now)
+	assert.False(t, needsStripes)
+}
+
 func TestParityEndsWithTheLosses(t *testing.T) {
-	var state pathState
+	state := pathState{load: &loadMeter{lateShare: initialLateShare}}
 	for range 100 {
 		state.recordLateStripe()
 	}
@@ -70,7 +83,7 @@ func TestParityEndsWithTheLosses(t *testing.T) {
 }
 
 func TestReplacementsHaveABudget(t *testing.T) {
-	var state pathState
+	state := pathState{load: &loadMeter{lateShare: initialLateShare}}
 	replacementCount := 0
 	for range 1000 {
 		state.countStripedReply()
@@ -82,7 +95,7 @@ func TestReplacementsHaveABudget(t *testing.T) {
 }
 
 func TestCongestionSuspendsStripesButOneStallDoesNot(t *testing.T) {
-	var state pathState
+	state := pathState{load: &loadMeter{lateShare: initialLateShare}}
 	now := time.Now()
 	recordReplies := func(count int, interval, delay time.Duration) (needsStripes bool) {
 		state.recordLateStripe()
@@ -94,9 +107,10 @@ func TestCongestionSuspendsStripesButOneStallDoesNot(t *testing.T) {
 		return needsStripes
 	}
 	assert.True(t, recordReplies(200, 10*time.Millisecond, testRoundTrip))
-	assert.True(t, recordReplies(200, 0, 3*testRoundTrip))
+	recordReplies(200, 0, 3*testRoundTrip)
 	assert.True(t, recordReplies(200, 10*time.Millisecond, testRoundTrip))
 	assert.False(t, recordReplies(200, 10*time.Millisecond, 2*testRoundTrip))
+	assert.False(t, recordReplies(100, 10*time.Millisecond, testRoundTrip))
 	now = now.Add(minSuspension)
 	assert.False(t, recordReplies(200, 10*time.Millisecond, 2*testRoundTrip))
 	assert.Equal(t, 4*minSuspension, state.suspension)

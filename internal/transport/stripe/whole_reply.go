@@ -38,10 +38,13 @@ func (r *wholeReply) Read(buffer []byte) (length int, err error) {
 	startTime := time.Now()
 	length, err = r.content.Read(buffer)
 	wait := time.Since(startTime)
-	if !r.request.IsInsideWrite() {
-		wait -= r.server.link.maxWriteInterval
-	} else {
+	// The header leaves with the first write. HTTP/2 and TLS can hold back the start of a later one, which then shows only if it is overdue.
+	isInsideWrite, interval := r.byteCount == 0 || r.request.IsInsideWrite(), r.server.link.maxWriteInterval
+	if isInsideWrite || wait > interval+minLossDelay {
 		r.longestPause = max(r.longestPause, wait)
+	}
+	if !isInsideWrite {
+		wait -= interval
 	}
 	r.longestDelay = max(r.longestDelay, wait)
 	r.byteCount += length

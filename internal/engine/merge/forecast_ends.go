@@ -1,7 +1,5 @@
 package merge
 
-import "github.com/fedsearch/fedsearch/api"
-
 // No source announces its end, and one that ends within a page leaves its turns to sources that may not have been asked.
 // Sizes are assumed to follow a power law: a source that has given n rows ends within the next m with a probability of
 // about endRate * m/(n+m/2), and endRate is estimated from the sources of the walk that have ended.
@@ -10,8 +8,6 @@ const (
 	maxEndRisk = 0.001
 	// maxSourceEndRisk is the probability of an end below which a demand has IsEndUnlikely. A page reads about ten sources.
 	maxSourceEndRisk = maxEndRisk / 10
-	// earlyEndCount is the number of ends that the first round of whole turns assumes.
-	earlyEndCount = 0.25
 )
 
 // updateEndRate sets w.endRate, which starts high for few sources. Many sources of which none has ended show that ends are rare.
@@ -27,11 +23,7 @@ func (w *Walk) updateEndRate() {
 			endCount++
 		}
 	}
-	priorCount := 16 / ((sourceCount + 4) * (sourceCount + 4))
-	if w.plan.Order == api.OrderInterleave && float64(w.state.RowOffset) < turnMatches*sourceCount { // Few have had a whole turn.
-		priorCount = max(priorCount, earlyEndCount)
-	}
-	w.endRate = (endCount + priorCount) / (2*sourceCount - endCount + 2)
+	w.endRate = (endCount + 16/((sourceCount+4)*(sourceCount+4))) / (2*sourceCount - endCount + 2)
 }
 
 // getEndChance returns the probability that the source at index ends within its next rowCount rows, unless its end is known.

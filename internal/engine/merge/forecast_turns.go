@@ -52,7 +52,7 @@ func (w *Walk) forecastTurns() {
 	withSpares := likely
 	spareCount := likely.countSiteSpares()
 	if endCount := likely.countLikelyEnds(); endCount > 0 {
-		spareCount += endCount * int(math.Ceil(likely.expected/max(likely.sourceCount-float64(endCount), 1)))
+		spareCount += endCount * int(math.Ceil(likely.expected/likely.sourceCount))
 	}
 	if spareCount > 0 {
 		withSpares = forecast.simulateTurns(spareCount)

@@ -38,6 +38,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [imap-round-trips](imap-round-trips.md) | IMAP: one round trip for a bookmark, two for the next page |
 | [intermittent-tests](intermittent-tests.md) | Tests that fail now and then, and the time of the checks |
 | [iterator-interfaces](iterator-interfaces.md) | The interfaces of the iterators and of the site request |
+| [late-pages](late-pages.md) | Late pages of sources that are read directly |
 | [ledger](ledger.md) | A ledger in the clients |
 | [load-generator](load-generator.md) | A load generator that does not distort the p99 |
 | [loop-guards](loop-guards.md) | Loop guards |

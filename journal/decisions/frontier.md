@@ -67,6 +67,20 @@ The catalog stores the methods and windows that a release has derived, and not t
 A resume still does some work for every source of the plan: it allocates about 1 kB for each. A source whose entry in the token's revision is that of the present
 configuration skips the checks of its settings. Building the plan lazily was not tried.
 
+### The settings behind a gateway
+
+A source with a continuation stores the stream format of its replies, and one at a frontier did not. So another table or time field behind its gateway lost rows silently, and so did a
+partition that a REST API began to refuse. 1,000 formats take 2,500 bytes.
+
+| Option | Why not |
+| --- | --- |
+| A few bits of each format | It misses one change in 16 beside a long query. |
+| One digest for each site | It cannot name the source, so one change would void 50 positions. |
+| A sum of all formats, compared when the last source ends | It refuses only the last page, and names no source. |
+| **Hashes in the printed entry, which the catalog pins and each stream sends back** | Chosen. It takes no space in the token. A stale entry now refuses its source in a new large search too. |
+
+The partitions that a range covers are in no entry, so the token keeps the format of such a source, as it does for an entry without the hashes.
+
 ## Small searches
 
 The formulas that decide methods and slots are those of format 5, so every search that it accepted keeps its plan and its order. Continuations are opaque bytes, which would cost

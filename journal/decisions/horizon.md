@@ -38,6 +38,8 @@ A cell has the requests of a page, the rows fetched for each one needed, and the
 
 ## What stands in the way
 
+[Late pages](late-pages.md) has later figures.
+
 The targets are 1.5 requests and 2.5 rows for each one needed with 60 sources, and 2.5 and 4 from 500 on. Only that of the requests from 500 sources on is met.
 
 | Requests of an uneven page | Count | Rows |

@@ -13,6 +13,8 @@ rows. A row list was dropped at first, so a stored first page of `newest` showed
 previous page starts inside a run of ties, which the list holds as a difference from what only the old encoder can predict. The plan still holds what decides the rows and their order: the grammar, the turn rule of format 1, and the rules by
 which connectors derive keys. Those rules do not fold into one version number, because walks that passed through several releases combine them freely.
 
+No conversion can replace these flags of the plan. They select the rows and the keys that a connector returns on every later page, and not a form of the position.
+
 ## Positions behind a gateway
 
 The first guess was that the gateway's cursor is the position. Most positions have none: a seekable source stores a key and its ties, and a deferred

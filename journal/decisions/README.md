@@ -27,6 +27,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [format-1-figures](format-1-figures.md) | Figures of token format 1 |
 | [frontier](frontier.md) | A frontier, a window and a catalog: 1,000 sources in one token |
 | [gateway-parity](gateway-parity.md) | A gateway that changes nothing but speed |
+| [gateway-replicas](gateway-replicas.md) | Replicas of a gateway |
 | [gateway](gateway.md) | Gateway: reporting progress without breaking the order |
 | [gray-failures](gray-failures.md) | Slow and failing connections, hosts and peers |
 | [hedging](hedging.md) | Hedging |
@@ -48,6 +49,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [ocr](ocr.md) | OCR at a gateway |
 | [old-tokens](old-tokens.md) | Old tokens are converted once |
 | [page-cpu](page-cpu.md) | The CPU time and the memory of a page |
+| [packet-loss](packet-loss.md) | Stripes against packet loss and slow start |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
 | [positions](positions.md) | A position is a key |

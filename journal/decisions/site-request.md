@@ -61,7 +61,7 @@ Without the spare fifth of a page, the interleave had 1.80. Seed 102 gives 1.28,
 profile is flat but for compression, which is a fifth to a quarter of it.
 
 `workloads/site-replicas.yaml --timeline` served every page. In the second in which a replica was killed, the p99 was 1.3 times the floor (1.1 to 1.4). In the
-second in which one froze, it was 4.9 times (3.1 to 6.1), against a target of 3.5.
+second in which one froze, it was 4.9 times (3.1 to 6.1), against a target of 3.5. [Replicas](gateway-replicas.md) and [packet loss](packet-loss.md) have later decisions.
 
 ## Options that lost
 
@@ -76,5 +76,3 @@ second in which one froze, it was 4.9 times (3.1 to 6.1), against a target of 3.
 
 - The first page of a scan over many small sites often takes a second round trip, since no site knows the density at the others.
 - A source's own count is still one request for each source, which a count sends only for a source with more than one reply of rows.
-- The pages that meet a replica in the moment of its freeze can take more than the 200 ms or 500 ms of its detection explain. The cause is not known.
-- Replicas do not share `limits`, and a reply has no redundancy against packet loss.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -50,7 +49,7 @@ type bodyKey struct {
 	changeTick int64
 	token      string
 	pageSize   int
-	// keyIndex counts the earlier rotations of the token key. With anyKeyIndex, only the rows must be the same.
+	// keyIndex counts the earlier changes of the token key or of the catalog. With anyKeyIndex, only the rows must be the same.
 	keyIndex int
 }
 
@@ -145,10 +144,11 @@ func (c *checker) checkBody(e *exchange) {
 			c.rejectReply(e, promiseSamePage, "rows, row_offset or stop_reason differ from those of a %s page", earlier.move)
 		}
 	}
-	if slices.ContainsFunc(c.keyRotations, e.overlaps) {
+	changes := slices.Concat(c.keyRotations, c.catalogChanges) // Bytes are equal only for the same key and source settings.
+	if slices.ContainsFunc(changes, e.overlaps) {
 		return
 	}
-	keyIndex := sort.Search(len(c.keyRotations), func(index int) bool { return c.keyRotations[index].end.After(e.start) })
+	keyIndex := len(slices.DeleteFunc(changes, func(change interval) bool { return change.end.After(e.start) }))
 	earlierPages := c.registerPage(e, changeTick, keyIndex)
 	c.addEvidence(promiseSamePage, fmt.Sprintf("%s pages compared", e.move), min(len(earlierPages), 1))
 	for _, earlier := range earlierPages {

@@ -77,6 +77,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [sequential-iterator](sequential-iterator.md) | The cursor reader and the sequential iterator |
 | [sign-in](sign-in.md) | Groups, signing keys and the sign-in of the command line |
 | [simulator](simulator.md) | Simulator |
+| [site-reply](site-reply.md) | What a site's reply holds, and when it is sent |
 | [site-request](site-request.md) | A site is one request |
 | [source-contract](source-contract.md) | A source declares where its rows without a time sort |
 | [source-health](source-health.md) | Source health |

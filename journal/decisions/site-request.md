@@ -74,5 +74,4 @@ second in which one froze, it was 4.9 times (3.1 to 6.1), against a target of 3.
 
 ## Open
 
-- The first page of a scan over many small sites often takes a second round trip, since no site knows the density at the others.
-- A source's own count is still one request for each source, which a count sends only for a source with more than one reply of rows.
+- [The next entry](site-reply.md) continues with the CPU, the second requests and the counts.

@@ -1,0 +1,67 @@
+# What a site's reply holds, and when it is sent
+
+## Problem
+
+With [one request for each site](site-request.md), nodes and gateways took four times the CPU of a node that reads directly, and the p99 of a resume
+was 1.2 to 1.7 times its floor. On real TCP it was worse: a reply of 80 KB on a connection that had been idle took two to four round trips.
+
+A trace of each page's demands and batches showed four causes.
+
+- A page received three to four times the rows that it delivered, and a first page of a time order 18 times.
+- Each batch was compressed and written alone. That was 37% of a gateway's CPU, on a loaded machine.
+- A time order bounded its goal by the pace of the previous page, which a pause between two bursts exceeds.
+- A gateway hedged a slow source after 100 or 300 ms, the delays that suit a WAN.
+
+## Decision
+
+- **A gateway withholds the content that the page cannot reach** (`site.Withholder`). That is every match after a whole page of the site's own matches, and
+  every match beyond the proven horizon but the first few. It still sends their keys, from which the merge derives the next horizon. In the interleave a match
+  is ranked by its turn, which is known for an unfiltered source.
+- **A page that needs a withheld row is merged again** without the limit, and with the failures that it has already waited for. So withholding may depend on
+  timing, and changes no page and no token. Only deletions or a failure cause that. It happened on none of the 3,083 pages of the benchmark below, whose sources do not change.
+- **Frames are sent in blocks.** A frame waits up to 10 ms for the others, so most replies take one write. A block of up to 24 KiB is compressed with S2, and
+  still fits in an initial congestion window. A larger one gets zstd, since its bytes cost round trips.
+- **The goal of a time order is the proven horizon,** unless the walk is a scan without a stored one.
+- **A scan without a horizon has a goal at every site,** of three times the site's share of the page. After a failed forecast, its demands grow faster than those for a direct source.
+- **A page that crosses a WAN hedges at the site after 15 ms,** or later if it waits for a more distant site anyway.
+- **Counts and health probes are streams of the site request.** An explanation with counts of 1,000 sources sent each of 20 sites one request, and the node had
+  242 sockets before and 243 after it. A count's checkpoint then has 20,000 characters. It cannot fit in a token, since it holds an exact count for each source.
+- **The node refuses a reply that contradicts itself:** keys that descend, numbers out of range, or frames after the end of a stream. A row without a time is exempt, because
+  an undeclared source can give it the last key wherever it stands. That is why the first version of the check had been dropped.
+
+## Rows and requests
+
+These are counts of `go test ./internal/service/gateway -run '^$' -bench SecondSiteRequests`, whose pages have about 100 rows on average. Each cell has the first pages, then the next ones.
+The rows with content come from a trace of the same runs.
+
+| Searches | Version | Rows with content | Second request | Fourth request | Source requests |
+| --- | --- | --- | --- | --- | --- |
+| pushed, interleave | before | 434, 253 | 1%, 0% | | 31, 14.2 |
+| | now | 318, 205 | 1%, 0% | 0%, 0% | 31, 14.2 |
+| pushed, newest | before | 1,860, 405 | 0%, 1.2% | | 55, 12.4 |
+| | withholding alone | 825, 249 | 0%, 1.2% | | 54, 12.4 |
+| | now | 831, 326 | 0%, 0% | 0%, 0% | 55, 13.9 |
+| scans, interleave | before | 465, 255 | 39%, 4.2% | | 144, 72 |
+| | now | 473, 231 | 17%, 4.2% | 3%, 0.8% | 238, 74 |
+| scans, newest | before | 1,109, 267 | 41%, 5.3% to 5.7% | 30%, 1.0% | 201, 102 |
+| | now | 526, 188 | 31%, 5.1% | 3%, 0.3% | 362, 108 |
+
+FIGURES
+## Options that lost
+
+| Option | Why not |
+| --- | --- |
+| S2 for every block, or zstd for every block | On 3,466 blocks of 17 KB on average, S2 left 52% of the bytes at 360 MB/s and zstd 40% at 95 MB/s, on a loaded machine. S2 with Huffman coding left 45% at 210 MB/s. |
+| The stored horizon as the goal, and else the pace | Over 8 federations, 0.7% of the next pages took a second request, against 1.5% before and none with the proven horizon. They took 13.3, 14.0 and 15.0 source requests. |
+| Four times the pace as the goal | 0.8%, at 13.8 requests. |
+| Four times the rows for a scan that has a horizon | Second requests fell only from 5.3% to 4.5%, for 55% more source requests. The iterators size their reads by the rows, and read past the horizon. |
+| A goal for the later demands of a page | Which demands share a request depends on timing, so the batches and the token would too. |
+| Fetching a withheld row by itself | It needs a second kind of stream and a check that the row is unchanged, and takes the same round trip as merging again. |
+
+## Open
+
+- The next page of a scan still takes a second round trip 4 to 5% of the time, against a target of 1%. More than half of these pages search for words that come in clusters. Where a cluster ends,
+  every site must read further, and only one of them can see that.
+- The interleave asks for spare turns in case sources end, up to three times the page in a young walk. With many sites, none can tell that those are not needed.
+- A saturated gateway refuses requests as a node does, but nodes repeat them for up to 5 s. So the pages that are served then take seconds.
+- A gateway still has a goroutine for each stream, and decodes the filter for each distinct schema.

@@ -46,7 +46,21 @@ The rows with content come from a trace of the same runs.
 | scans, newest | before | 1,109, 267 | 41%, 5.3% to 5.7% | 30%, 1.0% | 201, 102 |
 | | now | 526, 188 | 31%, 5.1% | 3%, 0.3% | 362, 108 |
 
-FIGURES
+## What the slowest pages wait for
+
+`workloads/sites.yaml` ran once for 20 s with each of the seeds 2 to 6, on 32 otherwise idle cores, with a build that traced each page. It had everything above but the earlier hedge.
+
+| Seed | p99 of a resume over its floor: interleave, newest, oldest | The resumes over 355 ms mostly waited for |
+| --- | --- | --- |
+| 2 | 1.28, 1.24, 1.26 | processors, which the host withheld during this run |
+| 3 | 4.18, 4.39, 4.95 | one source, whose single requests took 400 to 700 ms |
+| 4 | 1.15, 1.12, 1.14 | two slow requests in a row to one source |
+| 5 | 1.31, 1.10, 1.10 | two or three requests in a row to one source, of 20 to 60 ms each |
+| 6 | 1.15, 1.74, 1.20 | single requests of 400 ms to one source |
+
+A second site request made at most 0.1% of the resumes that late. The rest is time at the sources, whose slow requests and steps in latency the floor leaves out. `workloads/thousand-sources.yaml`
+had 1.23 and 1.53 in one such run, and its late pages of `newest` mostly waited for sources that took 100 ms.
+
 ## Options that lost
 
 | Option | Why not |

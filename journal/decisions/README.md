@@ -59,6 +59,7 @@ of writing; [the manual](../../README.md#documentation) describes the product. [
 | [query-language](query-language.md) | Queries that found nothing |
 | [range-iterator](range-iterator.md) | Keyed streams: the range iterator and the keyset iterator |
 | [range-planner](range-planner.md) | A bound on the requests of a scan |
+| [raw-screen](raw-screen.md) | A scan tests the raw bytes of a message |
 | [real-machines](real-machines.md) | What real machines showed |
 | [real-mail](real-mail.md) | Walking real mail |
 | [release-comparison](release-comparison.md) | This version beside the releases |

@@ -22,7 +22,11 @@ are counts, or CPU on a shared host.
 | **Filter a period by its Date headers too** | The two days of margin no longer fill replies: 5 of the first 14 replies of a period had no match. |
 
 The last page of a time order still takes three, since it finds too few keys and samples the remainder. A probe on every page would cost the server a second pass over the folder.
-That pass is now the limit: the search by date reads the Date text of every message, to find years that Dovecot wraps.
+That pass was the limit: the search by date read the Date text of every message, to find the years after 2105 that Dovecot wraps. It took 62 ms for 20,000 messages, against 15
+without that key, and made `newest` the slowest order on all servers together. A trace of the commands showed it, three times in each request for three folders.
+
+A message of such a year can only belong to a period that reaches beyond 2037, so only such a period now has the key. That is the first page of `newest` and the last of `oldest`. The years
+0001 to 1969 need no text: Dovecot 2.3 reads none of those that were tried as a date between 1970 and 2035. Restricting the key by the arrival would gain nothing, since `SINCE` took 70 ms too.
 
 ## Many mailboxes
 
@@ -50,8 +54,8 @@ guarantee about arrivals.
 The screen is a shift-and automaton that follows all readings of a text at once. It runs after the ordinary extraction, so it needs no knowledge of MIME, charsets or escapes.
 
 The aim was 150. What remains of 78 µs for a message is spread out: 14 for the responses, 14 for finding readings, 13 for the extraction, 12 for the header and its
-members, and 5 for the screen. A test of the raw bytes could skip most of that. It was not built, because it must repeat every rule by which a reading can join letters:
-line folding, record formats, links, and the address parser, which reads `zeb<a@b>ra` as a name "zebra".
+members, and 5 for the screen. A test of the raw bytes could skip most of that. It seemed to need every rule by which a reading can join letters, and
+[was built later](raw-screen.md) without them.
 
 A page of a rare word in `newest` read about 3,500 messages of each of 8 accounts, where it needed 625. Batches of a keyset had no spacing, so the merge asked each source for its own next
 matches instead of up to a common horizon. It now reads about 1,000, counting the keys. A first page still reads up to 4,096.

@@ -85,6 +85,22 @@ the other times here, these are medians of three runs on an idle machine.
 The old and the new code gave the same results for 2,576 files: public samples, and 1,500 random PDFs. Real PDFs gain less than
 the benchmark, because pdfcpu's parser takes 20 to 40% of their time and the rest of the profile is flat.
 
+### The second pass
+The profiles were flat, so this pass gave the usual case a short path. A glyph that follows another of its font on a horizontal line skips the general placement, a line without column gaps skips the passes
+that need one, and a run of text is appended to an open chunk without a copy. These are the three alternating runs of d9fd47e2 and `e63a7e23`, in ms, on a host that was slower than the one above.
+
+| format | d9fd47e2 | now | gain of the medians |
+| --- | --- | --- | --- |
+| DOCX | 171, 202, 182 | 39, 46, 42 | 4.3 |
+| XLSX | 255, 274, 277 | 74, 81, 66 | 3.7 |
+| PPTX | 169, 180, 208 | 46, 46, 48 | 3.9 |
+| ODT | 88, 111, 126 | 34, 38, 36 | 3.1 |
+| PDF | 1,083, 1,034, 1,127 | 302, 295, 261 | 3.7 |
+| ZIP | 954, 1,125, 1,126 | 293, 306, 320 | 3.7 |
+
+The results were the same as before this pass for 6,000 random PDFs and about 50 sample files. A real manual from TeX gained nothing measurable from it: a quarter of its time goes to the joins between pages, and more to
+allocation, fonts and inflation. A scan of mail also matched each attachment, for `matched_attachments`, before the screen rejected the message. That took a sixth of the time of short files, and now follows the screen.
+
 ## Each connector, end to end
 `-bench SearchWords`: one node with default settings, a round trip of 100 ms, a word that 1 record in 10 has, three runs. A file is a
 PDF or DOCX of 3,000 words.

@@ -74,5 +74,28 @@ A wrong guess now costs a marked row and no longer a lost one, so the guards aga
 
 At first the lattice of a window was not charged to the memory account, took up to about 60 MB at its bound of 100,000 alternatives, and a field ran for
 2 to 4 s whatever the context. Charging alone would let one hostile mail fail every page on a small node. So a window now halves until it has at most 12,000
-alternatives, a `match.Guard` charges 600 bytes for each, and it tests the context before each window. The text fields of a REST row, and the readings that a
-node receives, have the same bound and no guard.
+alternatives, a `match.Guard` charges 600 bytes for each, and it tests the context before each window.
+
+## The decoding before the matcher
+That guard left the decoding of a message unbounded. A probe of 58 hostile shapes measured the live heap and the longest CPU time between two tests of the context, on a loaded machine.
+Each message had 4 MB, or a header of 1 MiB. The limit on a body is 16 MiB.
+
+| Input | Before | After |
+| --- | --- | --- |
+| HTML with a tag in each word | 228 MB, 1.7 s | 22 MB, 0.08 s |
+| 48 enclosed messages in quoted-printable | 175 MB, 1.8 s | 15 MB, 0.05 s |
+| UTF-8 that is labelled Latin-1 | 132 MB, 1.1 s | 25 MB, 0.11 s |
+| Empty lines | 129 MB, 0.2 s | 26 MB, 0.16 s |
+| Malformed quoted-printable lines | 30 MB, 6.0 s; another shape exceeded 20 s | 33 MB, 0.22 s |
+| Unclosed `<param>` in `text/enriched` | over 20 s, since the search was quadratic | 11 MB, 0.10 s |
+| An address field of opening parentheses | 50 MB, 1.4 s | 3 MB, under 0.01 s |
+| A stored row of 1 MiB with markup in each word, in the matcher | up to 414 MB allocated, 1.3 s | up to 30 MB, 0.36 s |
+
+A `reading.Budget` of 4 MiB and twice the size of the document now pays for alternatives, links, decoded containers and malformed lines. It charges the request, and tests its context. Whether it is
+exhausted depends only on the document. Charging without a bound would again let one mail fail every page, and cutting the text would lose matches.
+
+So a text beyond its budget gets one alternative, `reading.Unlisted`, that makes every term a possible match. A flag on `reading.Text` would have had to pass through every function that joins or trims one.
+Six regular expressions that ran over whole texts became loops, and seeded tests compare those with the expressions. The text fields of a REST row now have a guard too.
+
+What remains: a header of 1 MiB takes up to 0.7 s without a test of the context, and about 13 MB outside the account. The conversion of HTML in a REST field and the markup of a stored row are bounded,
+but neither charged nor cancellable. A body in HTML or in a legacy charset peaks at up to eight times its size, of which three to five and a half are charged.

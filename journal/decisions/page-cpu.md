@@ -30,7 +30,19 @@ Quiet, three runs of 5 s, with `7918d933` before and `1da32c9a` after. The later
 | first | 2.80; 2.75; 2.68 | 3.43; 3.46; 3.60 | 3.06; 3.41; 3.18 | 1,509; 1,287; 1,710 | 880; 947; 1,120 |
 | scan | 16.1; 16.7; 16.9 | 3.41; 3.39; 3.30 | 3.26; 3.51; 3.25 | 2,184; 1,860; 1,921 | not valid, because of the timers below |
 
-`pushed-peak` in the same runs, on eight nodes with four cores each:
+Loaded, in one run of all three builds side by side, with every change of the next section:
+
+| Page | `d9fd47e2`, floors | `7918d933` | After | In flight, KB: `d9fd47e2` | `7918d933` | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| pushed | 4.10 | 3.79 | 3.19 | 253 | 202 | 182 |
+| `newest` | 3.73 | 3.54 | 3.12 | 1,213 | 952 | 789 |
+| first | 3.94 | 3.98 | 3.34 | 1,452 | 1,378 | 1,128 |
+| scan | 3.15 | 3.54 | 3.28 | 2,405 | 3,349 | 2,598 |
+
+A scan still costs more than in `d9fd47e2`. Of its profile, 10% is the search for markup in each row, which that release lacks. The lower peak of scans under overload
+follows that cost, and not admission: in the quiet runs no page was refused, and the core was 86 to 91% busy at 15 to 17 pages/s.
+
+`pushed-peak` in the quiet runs, on eight nodes with four cores each:
 
 | | Pages/s | Refused, % | p99 of served pages, ms | CPU a page, ms |
 | --- | --- | --- | --- | --- |

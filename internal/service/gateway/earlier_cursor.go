@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/fedsearch/fedsearch/internal/connector/common/overlay"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/engine/token/legacy"
@@ -16,6 +17,12 @@ func (s *siteStream) convertEarlierCursor(
 ) (iterator.Method, error) {
 	converted, err := legacy.ConvertGatewayPosition(s.start.Continuation, &legacy.Upstream{
 		Connector: connector, Planned: s.asked.Method, StreamFormat: s.asked.StreamFormat, Define: defineStream,
+		DefineStored: func(method iterator.Method, isGuarded bool) *stream.Definition {
+			definition, inner := defineStream(method, isGuarded), s.upstream.connector
+			definition.Pushed = overlay.TranslateFilter(definition.Pushed, connector, inner)
+			definition.Residual = overlay.TranslateFilter(definition.Residual, connector, inner)
+			return definition
+		},
 		Scan: func(
 			definition *stream.Definition, start iterator.Continuation, minRowCount int64, yield func(*iterator.Batch) bool,
 		) error {

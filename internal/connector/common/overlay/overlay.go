@@ -115,6 +115,15 @@ func (c *connector) translateFilter(filter query.Filter) query.Filter {
 	})
 }
 
+// TranslateFilter returns filter as inner receives it from wrapped, which any number of calls of Wrap have made of inner.
+func TranslateFilter(filter query.Filter, wrapped, inner source.Connector) query.Filter {
+	for wrapped != inner {
+		layer := wrapped.(*connector)
+		filter, wrapped = layer.translateFilter(filter), layer.Connector
+	}
+	return filter
+}
+
 func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {
 	classifier, hasClassifier := source.As[source.PredicateClassifier](c.Connector)
 	if !hasClassifier || c.constants.GetValue(predicate.Field) != nil {

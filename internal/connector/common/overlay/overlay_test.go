@@ -181,3 +181,16 @@ func TestConstantLosesItsLineEnd(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, listMatchingIDs(t, wrapped, "custodian:dana unit:legal"), len(testRows))
 }
+
+func TestTranslateFilterPassesEveryOverlay(t *testing.T) {
+	inner := &stubConnector{}
+	middle, err := Wrap(&config.Source{Aliases: map[string]string{"status": "state"}}, inner)
+	require.NoError(t, err)
+	outer, err := Wrap(&config.Source{Constants: map[string]string{"country": "de"}}, middle)
+	require.NoError(t, err)
+	newEquality := func(field, value string) query.Filter {
+		return query.NewFilter(query.Predicate{Field: field, Type: query.Keyword, Operator: query.OpEqual, Value: value})
+	}
+	filter := query.And(newEquality("country", "de"), newEquality("status", "open"))
+	assert.Equal(t, newEquality("state", "open").String(), TranslateFilter(filter, outer, inner).String())
+}

@@ -16,6 +16,8 @@ type Upstream struct {
 	StreamFormat source.StreamFormat
 	// Define returns the stream with method, and with the cursors of the guard run_ahead if isGuarded.
 	Define func(method iterator.Method, isGuarded bool) *stream.Definition
+	// DefineStored is Define without the constants and the aliases of the node's entry, which the node itself applied.
+	DefineStored func(method iterator.Method, isGuarded bool) *stream.Definition
 	// Scan passes the batches of definition from start to yield, until that returns false or the stream ends. It
 	// expects to read at least minRowCount rows.
 	Scan func(
@@ -134,7 +136,7 @@ func (u *Upstream) convertCursor(stored *gatewayPosition) (_ GatewayStart, isFou
 				continue
 			}
 			isGuarded := plan.NeedsGuard(u.Connector, method) != hasOtherGuard
-			if decoded := decodeGatewayCursor(stored.cursor, u.Define(method, isGuarded)); decoded != nil {
+			if decoded := decodeGatewayCursor(stored.cursor, u.DefineStored(method, isGuarded)); decoded != nil {
 				start := GatewayStart{
 					Method: method, IsGuarded: isGuarded, HasEarlierKeys: decoded.hasEarlierKeys, IsAtEnd: decoded.isAtEnd,
 				}

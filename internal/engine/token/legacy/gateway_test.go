@@ -50,11 +50,11 @@ func newUpstream(cursorType source.CursorType, isOrdered bool) *Upstream {
 		}
 	}
 	batch.Resumer = checkpoints
+	define := func(method iterator.Method, isGuarded bool) *stream.Definition {
+		return plan.DefineUnfilteredStream(connector, method, isGuarded)
+	}
 	return &Upstream{
-		Connector: connector, Planned: iterator.Method{Order: source.OrderSource},
-		Define: func(method iterator.Method, isGuarded bool) *stream.Definition {
-			return plan.DefineUnfilteredStream(connector, method, isGuarded)
-		},
+		Connector: connector, Planned: iterator.Method{Order: source.OrderSource}, Define: define, DefineStored: define,
 		Scan: func(_ *stream.Definition, _ iterator.Continuation, _ int64, yield func(*iterator.Batch) bool) error {
 			yield(batch)
 			return nil

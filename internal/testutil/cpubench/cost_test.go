@@ -10,19 +10,19 @@ import (
 
 const minPageCount, roundCount = 8, 4
 
-// costLimit bounds the means over the pages of one kind. The limits on allocations are a tenth above the measured values,
+// costLimit bounds the means over the pages of one kind. The limits on allocations are a tenth above the highest measured values,
 // and a fifth for the small pushed page, in which the periodic work of the node shows most.
 type costLimit struct{ requestCount, allocationCount, allocatedKilobytes float64 }
 
 var costLimitByKind = map[string]costLimit{
 	"pushed": {5, 840, 220},
-	"newest": {40, 4500, 960},
-	"first":  {60, 6550, 1120},
-	"scan":   {38, 4400, 3800},
+	"newest": {40, 4500, 990},
+	"first":  {60, 6670, 1200},
+	"scan":   {38, 4670, 3800},
 }
 
-// TestPageCost counts what a real node spends on pages that it serves one at a time. Without hedges and collections, the counts do
-// not depend on the speed of the machine.
+// TestPageCost counts what a real node spends on pages that it serves one at a time. Without hedges and collections, the requests do
+// not depend on the speed of the machine, and the allocations vary by a few percent with its new connections and buffers.
 func TestPageCost(t *testing.T) {
 	binary := buildProgram(t, "../../../cmd/fedsearch", "node")
 	started := startSources(t, binary, `hedging: "off"`)

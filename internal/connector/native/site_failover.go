@@ -16,6 +16,8 @@ import (
 const (
 	// A reply is late to begin after half of its usual time more, within these bounds.
 	minLateness, maxLateness = 100 * time.Millisecond, 200 * time.Millisecond
+	// slowSiteFactor multiplies that while the whole site is slow. A node with few requests would take it for silent, and double its load.
+	slowSiteFactor = 4
 	// firstLateDelay applies until a reply has begun.
 	firstLateDelay    = 2 * time.Second
 	lateCheckInterval = 50 * time.Millisecond
@@ -133,13 +135,16 @@ func (c *siteClient) getLateDelay() (delay, lateness time.Duration) {
 		return firstLateDelay, maxLateness
 	}
 	lateness = max(min(usual.Median/2, maxLateness), minLateness, 4*usual.Spread)
+	if c.link.IsSlow() {
+		lateness *= slowSiteFactor
+	}
 	return usual.Median + lateness, lateness
 }
 
 // reserveFailoverConnections keeps on each replica the connections for its part of requestCount after another has failed. A request that
 // waited for a handshake there would be late too.
 func (c *siteClient) reserveFailoverConnections(requestCount int) {
-	if otherCount := len(c.replicas) - 1; otherCount > 0 {
+	if otherCount := len(c.replicas) - 1; otherCount > 0 && !c.link.IsSlow() {
 		for _, current := range c.replicas {
 			current.client.ExpectDemand((requestCount + otherCount - 1) / otherCount)
 		}

@@ -109,6 +109,9 @@ func (l *Link) Close() {
 	}
 }
 
+// IsSlow reports whether many recent replies of the link have begun late, so that further requests and dials would add to an overload.
+func (l *Link) IsSlow() bool { return l.path.ownLoad.getLateShare() > maxDialShare }
+
 // Send returns the response to request, whose body the caller closes. ctx also bounds reading the body.
 func (s *Server) Send(ctx context.Context, request *Request) (*http.Response, error) {
 	first, neededCount := s.planRequest(request)
@@ -144,7 +147,7 @@ func (s *Server) planRequest(request *Request) (first reference, neededCount int
 	}
 	l.warmCount, l.useTime = count, time.Now()
 	s.neededCount += count
-	if l.path.load.getLateShare() <= maxDialShare { // Late replies inflate neededCount.
+	if l.path.getLateShare() <= maxDialShare { // Late replies inflate neededCount.
 		s.peakCount = max(s.peakCount, float64(s.neededCount))
 	}
 	if s.maxStripeCount == 0 {

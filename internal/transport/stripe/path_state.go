@@ -37,7 +37,9 @@ const (
 
 // pathState decides from the timing of replies whether a link needs stripes. The kernel's counters would miss all that is behind a proxy.
 type pathState struct {
-	load *loadMeter
+	// load is that of the process, and ownLoad that of this link, whose servers may be overloaded alone.
+	load    *loadMeter
+	ownLoad loadMeter
 	// roundTrip is the least recent time to the header of a reply, as of roundTripTime.
 	roundTrip     time.Duration
 	roundTripTime time.Time
@@ -70,7 +72,7 @@ type wholeOutcome struct {
 
 // getNeeds reports whether replies need parity, and whether they need stripes if they are large.
 func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
-	if now.Before(s.suspensionEndTime) || s.load.getLateShare() > minOverloadShare {
+	if now.Before(s.suspensionEndTime) || s.getLateShare() > minOverloadShare {
 		return false, false
 	}
 	hasSlowStart := (s.dividedReplyCount > 0 || now.Before(s.divisionEndTime)) && s.roundTrip >= minRoundTrip
@@ -88,13 +90,22 @@ func (s *pathState) isDelayed(headerDelay time.Duration) bool {
 	return headerDelay > s.roundTrip+max(s.roundTrip/4, minLossDelay)
 }
 
-// forgetIfOverloaded forgets the evidence of slow start during an overload, and reports whether no reply then needs stripes.
+func (s *pathState) recordLoad(headerDelay time.Duration) {
+	s.load.addReply(s.isDelayed(headerDelay))
+	s.ownLoad.addReply(s.isDelayed(headerDelay))
+}
+
+func (s *pathState) getLateShare() float64 {
+	return max(s.load.getLateShare(), s.ownLoad.getLateShare())
+}
+
+// forgetIfOverloaded forgets the evidence of slow start during an overload, and reports whether there is one.
 func (s *pathState) forgetIfOverloaded() bool {
-	isOverloaded := s.load.getLateShare() > minOverloadShare
+	isOverloaded := s.getLateShare() > minOverloadShare
 	if isOverloaded {
 		s.dividedReplyCount, s.divisionEndTime = 0, time.Time{}
 	}
-	return isOverloaded && s.parityReplyCount == 0
+	return isOverloaded
 }
 
 func (s *pathState) addRoundTrip(sample time.Duration, now time.Time) {
@@ -114,10 +125,10 @@ func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilt
 		return
 	}
 	if isComparable {
-		s.load.addReply(s.isDelayed(outcome.headerDelay))
+		s.recordLoad(outcome.headerDelay)
 	}
 	// A full window stops a write until the first acknowledgment has returned.
-	if outcome.byteCount > maxWholeBytes && outcome.longestPause > s.roundTrip/2 && s.load.getLateShare() < maxCalmShare {
+	if outcome.byteCount > maxWholeBytes && outcome.longestPause > s.roundTrip/2 && s.getLateShare() < maxCalmShare {
 		s.dividedReplyCount, s.divisionEndTime = slowStartReplyCount, now.Add(slowStartDuration)
 	}
 	isLate := outcome.headerDelay > s.roundTrip+s.getLossDelay() || outcome.byteCount <= maxWholeBytes && outcome.longestDelay > s.getLossDelay()
@@ -165,7 +176,7 @@ func (s *pathState) countStripedReply() {
 }
 
 func (s *pathState) withdrawReplacement() bool {
-	if s.spentReplacements > replacementBurst-1 || s.load.getLateShare() > maxDialShare {
+	if s.spentReplacements > replacementBurst-1 || s.getLateShare() > maxDialShare {
 		return false
 	}
 	s.spentReplacements++
@@ -176,8 +187,8 @@ func (s *pathState) withdrawReplacement() bool {
 func (s *pathState) recordStripedHeader(delay time.Duration, isAnswered bool, now time.Time) {
 	if isAnswered {
 		s.addRoundTrip(delay, now)
+		s.recordLoad(delay)
 	}
-	s.load.addReply(s.isDelayed(delay))
 	if s.periodReplyCount++; s.isDelayed(delay) {
 		s.periodLateCount++
 	}

@@ -70,6 +70,19 @@ func TestOverloadEndsTheDivisionOfReplies(t *testing.T) {
 	assert.False(t, needsStripes)
 }
 
+func TestSlowServerGetsNoStripesWhileOtherLinksArePrompt(t *testing.T) {
+	state := pathState{load: &loadMeter{}, roundTrip: testRoundTrip, parityReplyCount: 100}
+	for range 2 * loadSampleCount {
+		state.recordLoad(3 * testRoundTrip)
+		for range 19 {
+			state.load.addReply(false)
+		}
+	}
+	_, needsStripes := state.getNeeds(time.Now())
+	assert.False(t, needsStripes)
+	assert.False(t, state.withdrawReplacement())
+}
+
 func TestParityEndsWithTheLosses(t *testing.T) {
 	state := pathState{load: &loadMeter{lateShare: initialLateShare}}
 	for range 100 {

@@ -207,7 +207,7 @@ func TestExecutionEndsWithItsRequests(t *testing.T) {
 func (c *testClient) startLosing() {
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
-	c.link.path.load.addReply(false)
+	c.link.path.recordLoad(0)
 	c.link.path.parityReplyCount, c.link.path.suspensionEndTime = maxReplyCount, time.Time{}
 }
 

@@ -64,8 +64,8 @@ type member struct {
 	loginFailure     error
 	loginFailureTime time.Time
 	// silenceTimer runs from the first operation that no reply has followed. minDialDuration is that of the fastest dial, or 0.
-	silenceTimer    *time.Timer
-	minDialDuration time.Duration
+	silenceTimer                      *time.Timer
+	minDialDuration, lastDialDuration time.Duration
 	// busy holds the connections in use. briefDuration is that of the last brief operation.
 	busy          map[*resource]struct{}
 	briefDuration time.Duration
@@ -240,8 +240,9 @@ func (m *member) addConnection(w *waiter) {
 		m.recordDialFailure(w, err)
 		return
 	}
-	if duration := time.Since(startTime); m.minDialDuration == 0 || duration < m.minDialDuration {
-		m.minDialDuration = duration
+	m.lastDialDuration = time.Since(startTime)
+	if m.minDialDuration == 0 || m.lastDialDuration < m.minDialDuration {
+		m.minDialDuration = m.lastDialDuration
 	}
 	r := &resource{Connection: connection, member: m, generation: m.generation, idleTime: time.Now()}
 	if a.removeWaiter(w) {

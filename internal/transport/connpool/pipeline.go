@@ -7,7 +7,7 @@ import (
 
 // A full pool of Size.PipelineDepth above 1 gives a busy connection to further operations, whose requests then follow those in
 // flight. That pays where an operation is mostly a round trip, and must not put one behind slow work of the server. So only a
-// connection whose operations are all brief takes another, and only while such operations take less time than a dial.
+// connection whose operations are all brief takes another, and only while such operations take less time than the last dial.
 
 type briefKey struct{}
 
@@ -27,7 +27,7 @@ func (p *Pool[C]) GetCapacity() int { return p.size.Max + int(p.pipelineCapacity
 // The mutex of the account is held in the following methods.
 
 func (m *member) isPipelining() bool {
-	return m.size.PipelineDepth > 1 && m.briefDuration < m.minDialDuration
+	return m.size.PipelineDepth > 1 && m.briefDuration < m.lastDialDuration
 }
 
 // findJoinable returns the busy connection with the fewest operations that can take another, or nil.
@@ -38,7 +38,7 @@ func (m *member) findJoinable() (selected *resource) {
 	now := time.Now()
 	for r := range m.busy {
 		isJoinable := r.slowCount == 0 && r.userCount < m.size.PipelineDepth && !r.isBroken && r.generation == m.generation &&
-			now.Sub(r.progressTime) < m.minDialDuration
+			now.Sub(r.progressTime) < m.lastDialDuration
 		if isJoinable && (selected == nil || r.userCount < selected.userCount) {
 			selected = r
 		}

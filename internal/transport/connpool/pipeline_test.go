@@ -74,3 +74,20 @@ func TestFailureClosesASharedConnectionAfterItsLastOperation(t *testing.T) {
 		assert.EqualValues(t, 1, server.openCount.Load())
 	})
 }
+
+func TestPipeliningFollowsARiseOfTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 100 * time.Millisecond
+		var dialCount atomic.Int64
+		pool, err := New(Size{Max: 2, PipelineDepth: 4}, func(context.Context) (*fakeServer, error) {
+			time.Sleep(time.Millisecond + time.Duration(dialCount.Add(1)-1)*pipelineDialDuration)
+			return new(fakeServer), nil
+		})
+		require.NoError(t, err)
+		defer pool.Close()
+		useConcurrently(MarkBrief(t.Context()), pool, 1, 0, nil)
+		useConcurrently(MarkBrief(t.Context()), pool, 12, roundTrip, nil)
+		time.Sleep(time.Second)
+		assert.Equal(t, roundTrip, useConcurrently(MarkBrief(t.Context()), pool, 8, roundTrip, nil))
+	})
+}

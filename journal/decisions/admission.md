@@ -19,7 +19,7 @@ A gate (`internal/service/admission`) stands between authentication and the hand
 - **Refusals need a long queue that has lasted.** Up to 64 clients wait and are never refused. While the gate sheds, its queue holds 25 ms of
   work, and the oldest waiter is the one refused, so an admitted page has hardly waited.
 
-[Performance](../../docs/performance.md#overload) has the results of 77cc4370 against d9fd47e2.
+[Performance](../../docs/performance.md#overload) has the results of 8c3b6679, and of 19c98726 for TLS with HTTP/1.1.
 
 ## Options tried
 
@@ -46,8 +46,44 @@ the guess was probably wrong. The cause was not isolated; the builds also differ
 
 - In a profile of one core under 5,000 requests/s, a refusal took about 0.1 ms, of which the handler had a fifth. The rest is net/http and
   the kernel. Nine refusals then cost about half of a pushed page, so 85% at ten times the peak is out of reach on this HTTP server.
-- The cost of a page is unknown before its token is decoded. One caller that mixes scans with pushed pages is charged the mean for each,
-  and the lag of each scan then stops all starts. A charge after planning should help.
+- A later profile, on a shared machine, put a refusal at about 75 µs, of which a third is its write. Each cheaper page lowers the share, because ten times
+  a higher peak is more refusals. Holding refusals for seconds would only throttle the benchmark's 8,000 walks, and was not built.
+
+## The mix
+
+A caller that mixed scans with pushed pages was charged the mean for each, and the lag of each scan then stopped all starts. A page is now charged again once its plan
+is known, and above 30 ms of lag the starts slow in proportion instead of stopping. The first figures are of a simulated core with replies from 80 to 300 ms.
+
+| Design | At 75% load | At three times the peak |
+| --- | --- | --- |
+| before, with 0.1 ms for each arrival; one run | 6% refused | 74% served, p99 665 ms |
+| the charge by plan, likewise | none refused | 85%, 403 ms |
+| the charge by plan, with free arrivals; means of five runs from here on | 2% refused, p99 620 ms | 87%, 380 ms |
+| the same, with a stop only above 60 ms | none, 540 ms | 92%, 410 ms |
+| the same, with a lower bound of 0.95 times the capacity | 3%, 620 ms | 84%, 380 ms |
+| **the same, slowing in proportion** | none, 490 ms | 96%, 380 ms |
+
+On an idle machine, side by side with the build before both changes (0435fe37), in three runs:
+
+| Mix | Refused at 75% load, % | Served at 3 times, % | Served at 10 times, % |
+| --- | --- | --- | --- |
+| before | 0; 18; 0 | 54; 61; 69 | 26; 38; 48 |
+| after | 0; 0; 0 | 72; 72; 73 | 63; 49; 52 |
+
+The real node stays well below the simulated one, and the cause was not isolated. One run of pushed pages on the earlier build served 74 and 29%, which is within the range of the new one.
+
+## TLS
+
+With HTTP/2, TLS and sign-in change little up to three times the peak. At ten times, the node served 12 to 28%, and the cause was not isolated. With HTTP/1.1, each request that
+finds no free connection opens one, and its RSA handshake precedes the gate. Two runs on the idle machine did not end in 100 s, and one failed. On a shared machine, one run each:
+
+| Handshakes | Served at 3 times | At 10 times | Refused after a burst |
+| --- | --- | --- | --- |
+| unbounded | 9% | 5% | 96% |
+| 150 a second and core from each address, while requests wait (kept) | 37% | 12% | 3% |
+
+On the idle machine the paced node served 16 to 27% and 9 to 10%, and lost 16 to 90% after a burst, so the collapse remains. The likely cause, which was not verified, is that
+thousands of waiting handshakes hold memory and delay their requests. The next attempt should stop accepting instead, without starving health checks.
 
 ## Connection pools
 
@@ -57,3 +93,19 @@ requests of each priority as the pool has connections. Beside 30 requests a conn
 
 Two options were rejected without a run. A default `max_concurrency` would change the plans of scans and the fleet's permits, and let long
 scans take every slot. A fair order in the pool would repeat the scheduler's queue and its timeouts.
+
+## Sources that queue
+
+The pools of HTTP sources now bound the scheduler's queue in the same way. That alone does little, since a pool may have thousands of connections, and the
+requests then queue in the source. So the scheduler cuts the pages in flight while the fastest of eight replies is late (`scheduler/congestion.go`).
+
+A source of 100 requests a second got 70, then 200 for 12 s, then 70, from three nodes on an idle machine:
+
+| Design | Slowest page | Usual latency again after the burst | Refused |
+| --- | --- | --- | --- |
+| d9fd47e2, on a shared machine | 13 s | about 45 s | none |
+| the bound ends when one cut does not shorten the latency (8c3b6679) | 14.2 s | 40 s | 171 |
+| it ends only after three steady rounds, two of which double it (kept) | 6.1 s | 20 s | 692 |
+
+The first design worked on one node. With three, one took the queue that the others still fed for a slow source, and filled it. Ending the bound at one steady
+round failed for six of eight seeds in the same way. A cut at the first late round refused 219 pages of a simulated source that had merely become 3 s slower, so a fall of the throughput now postpones it.

@@ -134,3 +134,53 @@ None was adopted. The two that gain a tenth have a price: twice the bytes on the
 The node's profile is flat: decoding hits is 17%, HTTP 14%, gzip 13% (3.5% to allocate a reader for each reply), and encoding the request 6%.
 Removing all of the JSON work and that allocation would save about 6 of the 65 ms of a page, and was not built. A node that cost nothing
 would give (62 + 16) / 41 = 1.9 times, before the proxies and clients are counted. PostgreSQL is bound by the 32 connections to its farthest source.
+
+# A condition, uneven sources and 240 sources
+
+Every case has 600,000 rows. Cross-cluster search ran in both of its modes, the phased one with no limit on concurrent shard requests and no pre-filter round. It has a term filter for the word.
+fedsearch has `max_concurrency: 300` on uneven sources, and 32 on 240 sources for lack of descriptors. 32 idle cores, 300 clients, rounds of 4 s.
+
+The first series was one round, before the change of compression and with the default of 128 connections:
+
+| Case | Product | KB a page | p99, ms | pages/s | CPU ms a page: sources, product |
+| --- | --- | --- | --- | --- | --- |
+| equal | cross-cluster search | 2,126 | 1,447 | 269 | 64, 15 |
+| | the same, phased | 193 | 1,487 | 195 | 45, 24 |
+| | fedsearch | 86 | 1,514 | 357 | 40, 23 |
+| | fedsearch, small replies without gzip | 175 | 946 | 414 | 32, 18 |
+| a word | cross-cluster search | 2,142 | 1,982 | 218 | 103, 13 |
+| | the same, phased | 194 | 1,369 | 193 | 41, 23 |
+| | fedsearch | 95 | 9,157 | 32 | 832, 45 |
+| | fedsearch, `regexp_queries: false` | | 54% failed | 216 | |
+| uneven | cross-cluster search | 2,128 | 1,239 | 295 | 61, 13 |
+| | the same, phased | 187 | 1,375 | 208 | 43, 22 |
+| | fedsearch | 64 | 919 | 392 | 29, 12 |
+
+The second was of 19c98726, in alternating rounds. No page failed or had a wrong row.
+
+| Case | Product | p99, ms | pages/s | CPU ms a page: sources, product |
+| --- | --- | --- | --- | --- |
+| equal | cross-cluster search | 1,710 / 1,528 / 1,493 | 234 / 255 / 264 | 65 to 69, 16 to 20 |
+| | fedsearch | 899 / 897 / 942 | 413 / 433 / 428 | 34 to 36, 16 to 17 |
+| uneven | cross-cluster search | 1,215 / 1,320 / 1,400 | 303 / 296 / 297 | 61 to 62, 13 |
+| | fedsearch | 629 / 578 / 519 | 670 / 698 / 704 | 25 to 26, 9 to 10 |
+| 240 sources | cross-cluster search | 7,085 / 7,493 | 41 / 42 | 324 to 335, 71 to 99 |
+| | the same, phased | 4,906 / 4,364 | 72 / 62 | 132 to 139, 83 to 90 |
+| | fedsearch | 1,286 / 1,221 | 314 / 327 | 42 to 45, 24 to 26 |
+
+The ratios on equal sources are 1.77, 1.70 and 1.62. They fall as the other product warms up, and it reached 283 pages/s in earlier series, so 1.5 to 1.6 is the safer figure.
+With 240 sources a client of the other product reads one or two pages in a round, so its rate is a rough one.
+
+## What changed
+
+- **Replies of up to 8 KB are requested without gzip.** That gained 16% for twice the bytes, and was rejected above for those bytes. They are a twelfth of the other product's, and fit the initial window.
+- **Hits are decoded in one pass, and gzip's decoders are reused.** `BenchmarkSmallPage` allocates 35 KB against 76. The node's CPU time in the first series was nevertheless that of the earlier ones.
+- **PostgreSQL's requests are pipelined,** up to 8 on each of the default 16 connections, where the benchmark had set 32. A declared `max_concurrency` still bounds the requests in flight.
+  The driver's pipeline mode serves one goroutine, so the connector frames the messages itself. The run on the idle machine was cut off after 90 s, before its report.
+
+## What stands in the way
+
+- **A word costs OpenSearch 19 ms a request.** Timed alone on a shared machine, its 13 expressions took 2 to 9 ms each and 30 ms together, against 3.5 ms for no condition, so no single one can be
+  dropped to much effect. Filtering a common word in the node reached the other product's rate, but as scans, of which the node refused half; a repetition on a shared machine showed `overloaded`.
+  A choice between the two must be recorded in the token, because it changes the stream.
+- **Uneven sources** need 33 ms a page in all for a ratio of 3, and the sources alone take 25. On a shard of 66,000 rows, no other form of the sort or the bounds was reliably cheaper.

@@ -232,6 +232,9 @@ func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow)
 		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has not changed", received.row)
 	case e.search.lacksKey(received.source):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in an unordered source", 1)
+	case received.source.class != federation.ClassSeekable && e.search.order != api.OrderInterleave &&
+		received.hasChangedUntimedTie(state.after.firstTick, e.lastTick):
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in changed ties that include a row without a time", 1)
 	case received.hasChangedTie(state.after.firstTick, e.lastTick) && received.source.hasUnorderedTies:
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in unordered ties", 1)
 	case received.hasChangedTie(state.after.firstTick, e.lastTick) && canMarkOrderedTie(e, &state.after, received.row):

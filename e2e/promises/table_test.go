@@ -65,6 +65,19 @@ func (r *row) hasChangedTie(firstTick, lastTick int64) bool {
 	return len(ties) > 1 && r.source.hasChangedAny(ties, firstTick, lastTick)
 }
 
+// hasChangedUntimedTie is hasChangedTie for a source without null_keys, whose rows without a time tie with those of its least time.
+func (r *row) hasChangedUntimedTie(firstTick, lastTick int64) bool {
+	rows, leastTime := slices.Collect(maps.Values(r.source.rowsByText)), int64(math.MaxInt64)
+	for _, candidate := range rows {
+		if candidate.time != 0 && candidate.existsThroughout(firstTick, lastTick) {
+			leastTime = min(leastTime, candidate.time)
+		}
+	}
+	ties := slices.DeleteFunc(rows, func(candidate *row) bool { return candidate.time > leastTime })
+	isUntimed := func(tie *row) bool { return tie.time == 0 && tie.existsWithin(firstTick, lastTick) }
+	return r.time <= leastTime && slices.ContainsFunc(ties, isUntimed) && r.source.hasChangedAny(ties, firstTick, lastTick)
+}
+
 // snapshot is the immutable content of a source between two changes.
 type snapshot struct {
 	byRank, byTime []*row

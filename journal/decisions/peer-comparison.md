@@ -177,6 +177,9 @@ With 240 sources a client of the other product reads one or two pages in a round
 - **Hits are decoded in one pass, and gzip's decoders are reused.** `BenchmarkSmallPage` allocates 35 KB against 76. The node's CPU time in the first series was nevertheless that of the earlier ones.
 - **PostgreSQL's requests are pipelined,** up to 8 on each of the default 16 connections, where the benchmark had set 32. A declared `max_concurrency` still bounds the requests in flight.
   The driver's pipeline mode serves one goroutine, so the connector frames the messages itself. The run on the idle machine was cut off after 90 s, before its report.
+  It had pipelined nothing, because the pool compared its requests with its fastest dial, which preceded the links' delay. On a shared machine (load average 60 to 70), with 5,000 rows a source
+  and 100 clients, three rounds had medians of 1,497 to 1,533 ms and 61 to 62 pages/s in that state, and 516 to 538 ms and 168 to 175 pages/s once the last dial counted. There is no run on an idle machine.
+  The server took 136 to 148 ms of CPU a page in both states, against about 32 in the earlier series. That is now the limit, and its cause was not isolated.
 
 ## What stands in the way
 

@@ -33,8 +33,6 @@ type checker struct {
 	violations map[promise][]string
 	reported   map[string]bool
 
-	allowsRefusalAfterInsertions bool
-
 	keyRotations, catalogChanges, replicaFaults []interval
 	// nodeFaults holds the periods in which a node was failing, starting, reloading or cut off.
 	nodeFaults   []interval
@@ -213,8 +211,7 @@ func (c *checker) hasCause(e *exchange, failure api.SourceFailure) bool {
 	case named.hasOutage(e.interval, failure.Code), failure.Code == api.SourceTimeout && named.hasHungRequest(e.interval, failure.Detail):
 		return true
 	case failure.Code == api.SourceChanged && e.search.lacksKey(named): // An anchor that still exists must be found.
-		return named.hasDeletedRows(c.getWalkStartTick(e), e.lastTick) || named.hasChangedRows(e.firstTick, e.lastTick) ||
-			c.allowsRefusalAfterInsertions && named.hasChangedRows(c.getWalkStartTick(e), e.lastTick)
+		return named.hasDeletedRows(c.getWalkStartTick(e), e.lastTick) || named.hasChangedRows(e.firstTick, e.lastTick)
 	case failure.Code == api.SourceChanged: // The same token must work once the rows stop changing.
 		return (named.hasUnorderedTies || named.hasOutage(e.interval, api.SourceCursorLoop)) && named.hasChangedRows(e.firstTick, e.lastTick)
 	case failure.Code == api.SourceCursorExpired: // The cursors of the replays have expired too.

@@ -38,8 +38,6 @@ type scenario struct {
 	listFaults func(*deployment, context.Context, *rand.Rand) []func() error
 	// requiredEvidence lists the cases that the record must have, besides those of every scenario.
 	requiredEvidence []string
-	// allowsRefusalAfterInsertions accepts source_changed for an unordered source that has only gained rows, as docs/known-issues.md describes.
-	allowsRefusalAfterInsertions bool
 }
 
 func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
@@ -59,7 +57,6 @@ func checkScenario(t *testing.T, checked scenario) {
 	directoryBefore, err := os.Stat(d.temporaryDirectory)
 	require.NoError(t, err)
 	c := newChecker()
-	c.allowsRefusalAfterInsertions = checked.allowsRefusalAfterInsertions
 
 	faultPhase, endFaultPhase := context.WithCancel(t.Context())
 	defer endFaultPhase()

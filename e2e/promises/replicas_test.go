@@ -19,7 +19,7 @@ var siteLinks = [...]link.Settings{{Off: true}, {RoundTrip: 30 * time.Millisecon
 func TestPromisesHoldWhileGatewayReplicasFail(t *testing.T) {
 	checkScenario(t, scenario{
 		start: (*deployment).startReplicatedSites, drawSearches: drawSearches, listFaults: (*deployment).listReplicaFaults,
-		requiredEvidence: []string{"source limits: requests"}, allowsRefusalAfterInsertions: true,
+		requiredEvidence: []string{"source limits: requests"},
 	})
 }
 

@@ -16,7 +16,8 @@ import (
 //  3. It is unedited, still follows its predecessors, and has passed neither its successor nor a consumed row.
 //  4. It is missing, and the successor directly follows the predecessors.
 //
-// If a search from the first row finds none of them, the page fails with source_changed.
+// If a search from the first row finds none of them, the page fails with source_changed. If it finds the unedited
+// anchor after other rows than its predecessors, the stream instead starts again with marks, once.
 
 const (
 	// minSearchExcess is the least number of rows beyond the expected index that a search from the first row reads.
@@ -261,8 +262,19 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 		comparedCount = trendHistoryLength - 1
 	}
 	switch {
-	case l.mayHavePassedRows(index), !l.followsPredecessors(index, comparedCount), l.precedesConsumedRows(cut):
+	case l.mayHavePassedRows(index), l.precedesConsumedRows(cut):
 		return missed, false
+	case !l.followsPredecessors(index, comparedCount):
+		// Rows were inserted shortly before the anchor, or it has passed them, which would break an order of the ids.
+		switch {
+		case !l.isWholeSearch || !isLate:
+			return missed, false
+		case cut > predecessorRunLength && keepTrends(l.keptTrends&idTrends, l.rows[:cut]) != 0:
+		case l.marksRows:
+			return missed, false
+		default:
+			return l.restartMarked(), true
+		}
 	case l.isWholeSearch && l.lacksPredecessors(index, 1): // An earlier window has held this index, and not the anchor.
 		return missed, false
 	case l.isWholeSearch:
@@ -371,14 +383,19 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 	case !l.isWholeSearch:
 		return missed, nil
 	case l.contract.Class != ClassUnordered: // The token had no space for the id, and any row may be a consumed one.
-		l.anchorPosition = anchorPosition{marksRows: true}
-		return location{outcome: outcomeMissed, firstEvidence: len(l.rows)}, nil
+		return l.restartMarked(), nil
 	}
 	return missed, source.Errorf(
 		api.SourceChanged,
 		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by",
 		l.rowCount,
 	)
+}
+
+// restartMarked moves the position to the first row, and marks all rows from there on.
+func (l *anchorLocator) restartMarked() location {
+	l.anchorPosition = anchorPosition{marksRows: true}
+	return location{outcome: outcomeMissed, firstEvidence: len(l.rows)}
 }
 
 // accept returns the location after the row before cut, and replaces what the position knows of the rows around it.

@@ -179,6 +179,10 @@ func (a *assembler) addShard(sequence, index int, header blockHeader, shard []by
 // failStripe records that a stripe delivers no further shard.
 func (a *assembler) failStripe(err error) {
 	a.mutex.Lock()
+	// The server cuts the stripes that have begun if the requests for the others miss joinTimeout.
+	if errors.Is(err, io.ErrUnexpectedEOF) && a.acceptedCount < a.shape.DataCount {
+		err = errNotJoined
+	}
 	if a.stripeErr == nil || errors.Is(a.stripeErr, errNotJoined) {
 		a.stripeErr = err
 	}

@@ -147,6 +147,19 @@ func TestReplyWithTooFewStripesIsAnError(t *testing.T) {
 	}
 }
 
+func TestReplyWhoseStripeMissesTheJoinTimeoutIsSentWhole(t *testing.T) {
+	t.Parallel()
+	server, client := startLocalServer(t, false)
+	server.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, next http.HandlerFunc) {
+		if getStripeIndex(request) == 2 {
+			time.Sleep(joinTimeout + 200*time.Millisecond)
+		}
+		next(writer, request)
+	}))
+	_, err := client.fetchStripes(t.Context(), Shape{3, 0}, testRequest{byteCount: 1 << 20, writeCount: 2}.encode())
+	require.ErrorIs(t, err, errNotJoined)
+}
+
 func TestRefusalIsNotDivided(t *testing.T) {
 	t.Parallel()
 	server, client := startLocalServer(t, false)

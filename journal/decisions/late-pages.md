@@ -56,6 +56,10 @@ Next pages on the seeds from 301, or from 401 for `metered-apis`, which were not
 
 A first page of a time order over 1,000 sources sends 1.03 requests for each source.
 
+Real processes ran once for each version, on a loaded machine and for 20 or 30 s. Pages that were late by a second round trip fell from 66% to 2.2% in `purged`, and from 6.8% to 1.8% in the
+turns of `metered-apis`. The p99 over the floor went from 1.96 to 1.66, and from 1.66 to 1.64, so both runs miss the target. Three new nodes each have to learn every source within such a run.
+There is no run on an idle machine.
+
 ## What stands in the way
 
 - **An expired opaque cursor** of a source without ranges, or inside a long run of ties, takes one round trip to notice and one for each reply up to the position. Each of these

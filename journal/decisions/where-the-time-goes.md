@@ -98,3 +98,68 @@ The machines mostly waited. On the uneven sources and at the sites no node had m
 
 No page had a wrong row. The oracle did reject 9,053 replies of the sites' open loop, and every one that it listed is a `token_too_new`. The runs were 4 s apart, so the last retries
 reached the nodes of the next run, which had no catalog.
+
+## The second table
+
+Between the tables, gateways began to withhold the rows that a page cannot reach and to send a reply in stripes over several connections, and the health polls were bounded. On a tenth of
+the sites with 40 nodes, `4ee5e424` had a p50 and p99 of 330 and 445 ms, and 335 and 449 in `newest`. At 0.3% loss they were 322 and 706, and 324 and 560. With 10 nodes, and with a replica frozen and
+one killed during the run, `ff5edbac` had had 324 and 1,130, and 621 and 1,257.
+
+This is `19c98726` on another set of the same machines, in three runs of 15 s. The sources at the sites no longer compress their replies, which had saturated one of them. The hosts withheld
+9 to 21% of the node machines' CPU time, against 5% before, and up to 73% of one machine's. So the two tables do not compare builds.
+[The manual](../../docs/performance.md#real-machines) has the 50% and the 99% of each run, those of d9fd47e2, and the runs at the limits.
+
+| Federation and order | Limit | 90% | Last | Unserved |
+| --- | --- | --- | --- | --- |
+| equal, interleave | 300 | 322; 340; 346 | 402; 2,479; 1,342 | 0 |
+| equal, `newest` | 300 | 337; 365; 377 | 393; 3,060; 1,094 | 0 |
+| equal, scans | 300 | 391; 1,011; 883 | 434; 3,438; 2,176 | 0 |
+| uneven, interleave | 309 | 615; 617; 753 | 1,581; 2,182; 5,408 | 0 |
+| uneven, `newest` | 309 | 648; 658; 911 | 1,536; 2,167; 4,422 | 0 |
+| sites, interleave | 309 | 4,735; 642; 1,816 | U; 4,012; U | 1.5%; 0; 0.02% |
+| sites, `newest` | 309 | 5,720; 817; 2,552 | U; 3,933; U | 1.9%; 0; 0.05% |
+
+These are the parts of a resume of the interleave, in the run with the median p99.
+
+| Federation | Pages | Sending | Computing | Queue | Waiting | Several requests in sequence |
+| --- | --- | --- | --- | --- | --- | --- |
+| equal | fastest 90% | 9.5 | 0.8 | 0 | 296 | 0% |
+| | slowest 1% | 273 | 44 | 0 | 522 | 0% |
+| uneven | fastest 90% | 15 | 1.1 | 17 | 334 | 5% |
+| | slowest 1% | 204 | 12 | 29 | 1,099 | 28% |
+| sites | fastest 90% | 22 | 12 | 0 | 429 | 0% |
+| | slowest 1% | 25 | 10 | 0 | 5,992 | 56% |
+
+The node machines were 18 to 25% busy and the site machines 11 to 28%, and none waited for a disk.
+
+On the uneven sources, only 15, 15 and 10 of the 16 load generators reached their start pages in time with d9fd47e2, so it had less load. The nodes were stopped 4.5 s after each measurement, so a
+page that began late and took longer counts as unserved. On the equal sources the p99 was worse than that of d9fd47e2 in two of three pairs. The slowest pages there lost 270 to 410 ms outside the node's
+handler, which points to the hosts, but a regression is not ruled out.
+
+### What stands in the way
+
+- **A busy site.** In the first and the third run, one site had 81% and 58% of the late pages. It holds the source with replies of 1.6 MB. Its gateways used 3.1 to 3.5 cores, against 0.8 at the median site,
+  and its machine accepted 2,800 to 3,700 connections a second, against 90 to 180. In the second run, 47% came from a site whose host withheld 46% of its CPU time. The likely cause is that nodes
+  answer a slow site with more stripes, spare connections and failovers. `11be7bbc` stops that, and has not run on these machines.
+- **Overload through gateways.** In the open loop, 2,650 pages/s were served at 3,000 offered, and 320 at 9,900. Served pages took up to the client's timeout of 12 s. One valid request of that run
+  got `internal_error`. Its node's log was not kept, so the cause is unknown.
+- **Large replies from direct sources.** 36 to 42% of the interleave's resumes on the uneven sources are late, and about four in five of those have the cause `source`, not `scan`. Stripes need a gateway.
+- **Scans under loss.** Read directly at 0.3% loss, they took 7.1 s at the median, against 1.3 s in [an earlier fleet](fleet-runs.md) whose delays and layout differed. The cause was not isolated.
+
+Killing nodes at the sites' peak, and loss on the uneven sources, were not repeated.
+
+## One machine
+
+The manual's table of simulated sources is `5d8bb48a` against d9fd47e2, on an idle host with 32 cores. Three workloads at a time had 8 cores each, with 3 s of warm-up and 5 s of measurement. `first-page` and `newest` had 100
+walks, `thousand-sources` 50 and the federation of seed 903, `scan-1000` and `clustered` 12, `scan-100-unordered` 8, and `scan-100-opaque` and `scan-newest` 4. `pushed-think` ran for 6 s and `three-exports` for 10 s, on 4 cores.
+The other workloads of one node shared 4 cores, three at a time, for 20 or 30 s. `three-exports` still had 239,000 rows/s in three runs of `ccda888a`.
+
+The manual's table of growth is `ccda888a`. The full size failed in all three attempts:
+
+| Commit | Most sockets | Most memory, GB | Result |
+| --- | --- | --- | --- |
+| `1044a02f` | 511,000 | 124 | The machine ran out of memory. Each node polled the owner of each source every 5 s, and kept 12 connections to each gateway. |
+| `5d8bb48a` | 893,000 | 86 | The load generator ran out of file descriptors. |
+| `ccda888a` | 624,000 | 94 | 90% of the pages were unserved. Half the size needs 101,000 sockets and 31 GB. |
+
+A connection to a gateway counts as four sockets here, since it passes through the process of its emulated link. All nodes also restart at once before the measurement.

@@ -48,7 +48,7 @@ The rows with content come from a trace of the same runs.
 
 ## What the slowest pages wait for
 
-`workloads/sites.yaml` ran once for 20 s with each of the seeds 2 to 6, on 32 otherwise idle cores, with a build that traced each page. It had everything above but the earlier hedge.
+`workloads/sites.yaml` ran once for 20 s with each of the seeds 2 to 6, on 32 otherwise idle cores, with a build that traced each page. It had everything above but the 15 ms hedge.
 
 | Seed | p99 of a resume over its floor: interleave, newest, oldest | The resumes over 355 ms mostly waited for |
 | --- | --- | --- |
@@ -58,8 +58,12 @@ The rows with content come from a trace of the same runs.
 | 5 | 1.31, 1.10, 1.10 | two or three requests in a row to one source, of 20 to 60 ms each |
 | 6 | 1.15, 1.74, 1.20 | single requests of 400 ms to one source |
 
-A second site request made at most 0.1% of the resumes that late. The rest is time at the sources, whose slow requests and steps in latency the floor leaves out. `workloads/thousand-sources.yaml`
+A second site request made at most 0.11% of the resumes that late. The rest is time at the sources, whose slow requests and steps in latency the floor leaves out. `workloads/thousand-sources.yaml`
 had 1.23 and 1.53 in one such run, and its late pages of `newest` mostly waited for sources that took 100 ms.
+
+In these runs nodes and gateways took 15 to 24 ms of CPU a page, including the trace, and the gateways about three quarters of it. So the target of 3.7 ms is missed, and no gain in CPU is shown.
+The same workload took 10 ms on a loaded machine, which suggests that waking idle threads is a large part. The lag probe therefore samples every 16 ms at low load, instead of every 4 ms.
+Neither that nor the 15 ms hedge has been measured, and the final version has not been timed against the earlier one.
 
 ## Options that lost
 

@@ -28,6 +28,17 @@ without that key, and made `newest` the slowest order on all servers together. A
 A message of such a year can only belong to a period that reaches beyond 2037, so only such a period now has the key. That is the first page of `newest` and the last of `oldest`. The years
 0001 to 1969 need no text: Dovecot 2.3 reads none of those that were tried as a date between 1970 and 2035. Restricting the key by the arrival would gain nothing, since `SINCE` took 70 ms too.
 
+## All servers
+
+The manual's first table of real servers is from `3417e919`, with `-pages 10 -count 3`, on a virtual machine whose host was contended. The groups `opensearch` and `all` failed there without a result, for an unknown
+reason, and a second attempt exceeded its timeout. So the target of 400 ms for `newest` is not confirmed. The only runs of `all` with the narrower date key were at a load average of 40 to 140, and missed it:
+
+| Median next page of each run, ms | Direct | Through gateways |
+| --- | --- | --- |
+| pushed | 363, 339, 323 | 357, 355, 338 |
+| pushed, `newest` | 519, 571, 433 | 552, 580, 535 |
+| rare word | 1,580, 1,230, 1,231 | 1,270, 1,080, 1,253 |
+
 ## Many mailboxes
 
 The cursor's hint holds [bounds](bounds.md). Each searched mailbox looks ahead for its next match, and downloads its rows before its connection goes to another.

@@ -270,7 +270,7 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 		case !l.isWholeSearch || !isLate:
 			return missed, false
 		case cut > predecessorRunLength && keepTrends(l.keptTrends&idTrends, l.rows[:cut]) != 0:
-		case l.marksRows:
+		case l.marksRows, !l.followsConsumedRun(index): // A source that shuffles its rows would only repeat them.
 			return missed, false
 		default:
 			return l.restartMarked(), true
@@ -282,6 +282,18 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 		return missed, true
 	}
 	return l.locateShiftedAnchor(cut)
+}
+
+// followsConsumedRun reports whether some of the last consumed rows are still consecutive, shortly before index.
+func (l *anchorLocator) followsConsumedRun(index int) bool {
+	consumed := l.history.truncate(trendHistoryLength)
+	earlier := newHistory(l.rows[max(index-trendHistoryLength, 0) : index+1])
+	for end := followingRowCount; end <= len(earlier); end++ {
+		if consumed.contains(earlier[end-followingRowCount : end]) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayHavePassedRows reports whether the anchor at index follows its successor, or may have moved to the head.

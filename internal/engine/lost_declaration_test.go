@@ -79,14 +79,16 @@ func TestLeadingRowsWithoutATimeThatComeAgainDelayNoOtherRow(t *testing.T) {
 		}
 		node := newListEngine(t, listed, other)
 		page := requirePage(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(1 + random.IntN(untimedCount+tieCount+2))})
-		switch index := random.IntN(untimedCount + tieCount); {
-		case random.IntN(2) == 0:
-			listed.rows = slices.Delete(listed.rows, index, index+1+random.IntN(3))
-		case index < untimedCount:
-			listed.rows = slices.Insert(listed.rows, index, fmt.Sprintf(`{"id":"%d"}`, 99+2*index))
-		default:
-			listed.rows = slices.Insert(listed.rows, index, formatTimedRow(2*(index-untimedCount)+1, 0))
-		}
+		listed.update(func() {
+			switch index := random.IntN(untimedCount + tieCount); {
+			case random.IntN(2) == 0:
+				listed.rows = slices.Delete(listed.rows, index, index+1+random.IntN(3))
+			case index < untimedCount:
+				listed.rows = slices.Insert(listed.rows, index, fmt.Sprintf(`{"id":"%d"}`, 99+2*index))
+			default:
+				listed.rows = slices.Insert(listed.rows, index, formatTimedRow(2*(index-untimedCount)+1, 0))
+			}
+		})
 		rows, _, err := readUntilRefusal(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(1 + random.IntN(8))})
 		require.NoError(t, err)
 		hasLaterTime := func(row api.Row) bool {

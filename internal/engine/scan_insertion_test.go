@@ -34,7 +34,7 @@ func TestInsertionsKeepThePositionOfAnOrderlessScan(t *testing.T) {
 		expected, _, err := readUntilRefusal(t, node, api.SearchRequest{Query: "otter", PageSize: new(api.MaxPageSize)})
 		require.NoError(t, err)
 		for range 12 {
-			sources[0].rows = slices.Insert(sources[0].rows, random.IntN(len(sources[0].rows)), drawRow())
+			sources[0].update(func() { sources[0].rows = slices.Insert(sources[0].rows, random.IntN(len(sources[0].rows)), drawRow()) })
 		}
 		rows, _, err := readUntilRefusal(t, node, api.SearchRequest{PageToken: page.NextPageToken, PageSize: new(api.MaxPageSize)})
 		require.NoError(t, err, "seed %d", seed)

@@ -17,3 +17,14 @@ a path, which stays valid while files come and go. An offset into the listing wo
 | `FULLTEXT` indexes are not used. | They omit short words and stop words. |
 | A statement scans a window of at most 30,000 rows. | A scan for a rare word then ends before its timeout, and at the same row on every node. |
 | The field `time` needs a temporal column. | The order of a text or a number column need not be that of the times that it shows, and a keyset depends on it. |
+
+## A thousand rows and a million
+These are single runs of `fedsearch search` and `fedsearch count` for one word, against one node on loopback, on 8 cores of a machine whose other cores were busy. The table has rows of about 500 bytes
+and no text index. The directory has 1,000 entries in each subdirectory. They are hard links to 262 small files in 15 formats, among them MSG, `winmail.dat`, RTF, DOC and XLS, so no read reached the disk.
+
+| Source | First page: 1,000 rows | 1,000,000 rows | Count: 1,000 rows | 1,000,000 rows |
+| --- | --- | --- | --- | --- |
+| `mysql` on MariaDB, with the word in 1 row of 500 | 0.06 s | 0.42 s | 0.05 s | 10.7 s |
+| `directory`, with the word in 1 file of 12 | 0.15 s | 0.12 s | 0.12 s | 64 s |
+
+The node's resident memory peaked at 115 MB. OCR was not run on a million files.

@@ -128,6 +128,30 @@ scripts/benchmark-servers -pages 30 -bench 'MixedFederation/(opensearch|s3|gitea
 
 On S3 the last half of a round trip costs three requests a page, which restores the earlier number.
 
+## OpenSearch and all servers, in milliseconds
+
+The two commits ran alternately, three times each, without gateways, on an idle host with 32 AMD EPYC cores. The difference includes every change between them.
+Each cell lists the three runs. A pair is the median and the slowest of 10 bookmarks or 9 next pages; the rare word has only 7 next pages on OpenSearch.
+
+```sh
+scripts/benchmark-servers -pages 10 -bench 'MixedFederation/^(opensearch|all)$/^(pushed|rare|newest_pushed)$'
+```
+
+| Case | Commit | Bookmark | Next page | First page |
+| --- | --- | --- | --- | --- |
+| OpenSearch, pushed filter | d9fd47e2 | 176 / 191; 178 / 196; 178 / 198 | 347 / 361; 348 / 365; 352 / 377 | 591; 640; 624 |
+| | 296bc557 | 176 / 183; 176 / 189; 178 / 199 | 185 / 194; 193 / 208; 188 / 222 | 612; 612; 429 |
+| OpenSearch, rare word | d9fd47e2 | 180 / 538; 181 / 521; 182 / 529 | 374 / 459; 361 / 525; 376 / 502 | 520; 502; 569 |
+| | 296bc557 | 180 / 450; 175 / 365; 182 / 385 | 236 / 557; 212 / 326; 232 / 342 | 342; 344; 444 |
+| OpenSearch, pushed filter, `newest` | d9fd47e2 | 177 / 178; 175 / 179; 178 / 180 | 350 / 354; 348 / 353; 349 / 351 | 346; 350; 357 |
+| | 296bc557 | 174 / 176; 174 / 179; 177 / 179 | 186 / 193; 180 / 183; 184 / 191 | 187; 343; 353 |
+| All, pushed filter | d9fd47e2 | 307 / 309; 307 / 313; 306 / 307 | 917 / 920; 919 / 927; 917 / 926 | 1,418; 1,579; 1,442 |
+| | 296bc557 | 308 / 310; 307 / 309; 307 / 310 | 317 / 324; 314 / 325; 313 / 326 | 900; 900; 803 |
+| All, rare word | d9fd47e2 | 250 / 489; 253 / 488; 250 / 488 | 954 / 2,405; 1,036 / 2,362; 952 / 2,342 | 2,808; 2,787; 2,799 |
+| | 296bc557 | 251 / 490; 250 / 490; 251 / 490 | 763 / 1,936; 723 / 1,901; 812 / 1,919 | 2,558; 2,588; 2,545 |
+| All, pushed filter, `newest` | d9fd47e2 | 306 / 313; 306 / 317; 305 / 311 | 1,017 / 1,694; 1,025 / 1,799; 1,027 / 1,681 | 1,938; 1,991; 1,916 |
+| | 296bc557 | 305 / 312; 305 / 312; 308 / 317 | 347 / 781; 361 / 771; 367 / 786 | 883; 932; 1,074 |
+
 ## What remains
 
 **A word search over IMAP** downloads the messages, 100 a request, because the server's text search loses matches

@@ -46,3 +46,8 @@ The workloads `purged-logs`, `batch-imports` and `metered-apis` have these cases
 | --- | --- |
 | A row without a time is merged where it stands | In `newest`, such a row came directly after its source's oldest row, and before newer rows of other sources. The check of the promises refused that order. |
 | A recovering page drops the cursors of the other sources to store its search | Each of them then needed a replay of its own. |
+
+## Refusals of live sources
+
+`fedsearch workload run --seed 4242 workloads/live.yaml` ran once on each release, on 8 cores of a busy machine. Neither history had a violation. d9fd47e2 had 721 refused or incomplete pages in
+14,673 resumes, with 398 restarts. f936703a had 1,006 in 15,195, with 557 restarts.

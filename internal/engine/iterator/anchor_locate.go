@@ -265,16 +265,11 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 	case l.mayHavePassedRows(index), l.precedesConsumedRows(cut):
 		return missed, false
 	case !l.followsPredecessors(index, comparedCount):
-		// Rows were inserted shortly before the anchor, or it has passed them, which would break an order of the ids.
-		switch {
-		case !l.isWholeSearch || !isLate:
-			return missed, false
-		case cut > predecessorRunLength && keepTrends(l.keptTrends&idTrends, l.rows[:cut]) != 0:
-		case l.marksRows, !l.followsConsumedRun(index): // A source that shuffles its rows would only repeat them.
-			return missed, false
-		default:
+		// Rows were inserted shortly before the anchor, or it has passed them. A source that shuffles its rows would only repeat them.
+		if l.isWholeSearch && isLate && !l.marksRows && l.followsConsumedRun(index) {
 			return l.restartMarked(), true
 		}
+		return missed, false
 	case l.isWholeSearch && l.lacksPredecessors(index, 1): // An earlier window has held this index, and not the anchor.
 		return missed, false
 	case l.isWholeSearch:

@@ -265,11 +265,18 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 	case l.mayHavePassedRows(index), l.precedesConsumedRows(cut):
 		return missed, false
 	case !l.followsPredecessors(index, comparedCount):
-		// Rows were inserted shortly before the anchor, or it has passed them. A source that shuffles its rows would only repeat them.
-		if l.isWholeSearch && isLate && !l.marksRows && l.followsConsumedRun(index) {
+		// Rows were inserted shortly before the anchor, or it has passed them. An order of the ids shows an insertion only
+		// if the predecessor is unchanged, since a swap with the next row can also restore that order.
+		keepsPredecessor := index > 0 && l.predecessor.isKnown() && l.predecessor.matches(&l.rows[index-1])
+		switch {
+		case !l.isWholeSearch || !isLate:
+			return missed, false
+		case keepsPredecessor && cut > predecessorRunLength && keepTrends(l.keptTrends&idTrends, l.rows[:cut]) != 0:
+		case l.marksRows, !l.followsConsumedRun(index): // A source that shuffles its rows would only repeat them.
+			return missed, false
+		default:
 			return l.restartMarked(), true
 		}
-		return missed, false
 	case l.isWholeSearch && l.lacksPredecessors(index, 1): // An earlier window has held this index, and not the anchor.
 		return missed, false
 	case l.isWholeSearch:

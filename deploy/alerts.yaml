@@ -1,4 +1,4 @@
-# Prometheus alert rules for fedsearch nodes. docs/monitoring.md explains each alert.
+# Prometheus alert rules for fedsearch nodes. docs/reference/monitoring.md explains each alert.
 # Each fleet is one scrape job. FedsearchNodeDown expects the name of that job to start with "fedsearch".
 groups:
   - name: fedsearch-sources

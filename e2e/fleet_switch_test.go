@@ -69,7 +69,7 @@ func pageUntilStopped(ctx context.Context, client *apiclient.Client, search *ora
 	return saved, pageCount, nil
 }
 
-// TestSwitchBetweenFleetsUnderLoadFailsNoPage follows docs/upgrading.md for a release with a new token format.
+// TestSwitchBetweenFleetsUnderLoadFailsNoPage follows docs/guides/upgrading.md for a release with a new token format.
 func TestSwitchBetweenFleetsUnderLoadFailsNoPage(t *testing.T) {
 	const requestsPerStep = 600
 	c := startCluster(t, mixedFederation)

@@ -33,7 +33,7 @@ func startDemo(t *testing.T) (url string) {
 
 func TestCommandsOfTheMatterGuideRunOnTheDemo(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile("../docs/matter.md")
+	guide, err := os.ReadFile("../docs/guides/matter.md")
 	require.NoError(t, err)
 	var script strings.Builder
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {

@@ -176,7 +176,7 @@ func (d *deployment) changeCatalog(ctx context.Context, edit func([]map[string]a
 	return err
 }
 
-// followsCatalogChange reports whether docs/catalog.md gives the problem of e for a node whose catalog or sources differ.
+// followsCatalogChange reports whether docs/guides/catalog.md gives the problem of e for a node whose catalog or sources differ.
 func (e *exchange) followsCatalogChange() bool {
 	if e.request.PageToken != "" && len(e.request.RestartSources) == 0 {
 		return e.problem.Code == api.CodeTokenTooNew

@@ -1,4 +1,4 @@
-// Package promises checks docs/guarantees.md against a record of what clients sent and received while nodes, gateways and
+// Package promises checks docs/guides/guarantees.md against a record of what clients sent and received while nodes, gateways and
 // sources failed under load, and while the sources' rows changed.
 //
 // Nodes and gateways are real processes. The sources are HTTP servers in the test, written from the user documentation. Unlike

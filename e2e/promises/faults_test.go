@@ -53,7 +53,7 @@ const (
 	faultHang
 )
 
-// failureCodes holds the codes that docs/guarantees.md gives each fault.
+// failureCodes holds the codes that docs/guides/guarantees.md gives each fault.
 var failureCodes = map[sourceFault][]api.SourceCode{
 	faultServerError:    {api.SourceUnreachable},
 	faultRateLimit:      {api.SourceRateLimited},

@@ -26,7 +26,7 @@ const (
 
 var errCursorExpired = errors.New("cursor has expired")
 
-// filter and listRequest are the bodies that docs/sources/native.md describes.
+// filter and listRequest are the bodies that docs/reference/sources/native.md describes.
 type filter struct {
 	And, Or          []*filter
 	Not              *filter

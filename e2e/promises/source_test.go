@@ -78,7 +78,7 @@ type source struct {
 	outages []outage
 	// hungRequests holds the requests that were never answered. They outlast the fault by up to their timeout.
 	hungRequests []interval
-	// protocolErrors describes the requests that docs/sources/native.md does not allow.
+	// protocolErrors describes the requests that docs/reference/sources/native.md does not allow.
 	protocolErrors []string
 }
 

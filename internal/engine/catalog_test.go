@@ -280,7 +280,7 @@ func TestCountOfAThousandSourcesContinuesFromACheckpoint(t *testing.T) {
 				requireCounts(t, sources, lines)
 				middle := lines[len(lines)/2]
 				require.Greater(t, len(middle.PendingSources), 900)
-				require.Less(t, len(middle.PageToken), 30*len(sources), "docs/catalog.md states the length")
+				require.Less(t, len(middle.PageToken), 30*len(sources), "docs/guides/catalog.md states the length")
 				require.Positive(t, middle.Count)
 				resumed, err := runCount(t, node, api.SearchRequest{PageToken: middle.PageToken}, 0)
 				require.NoError(t, err)
@@ -291,7 +291,7 @@ func TestCountOfAThousandSourcesContinuesFromACheckpoint(t *testing.T) {
 	}
 }
 
-// TestMaxSourceCountsWithACatalog asserts the figures that docs/catalog.md states.
+// TestMaxSourceCountsWithACatalog asserts the figures that docs/guides/catalog.md states.
 func TestMaxSourceCountsWithACatalog(t *testing.T) {
 	skipLongWalks(t)
 	t.Parallel()

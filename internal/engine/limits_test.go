@@ -17,7 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// These tests assert the limits that docs/guarantees.md states, each by what a client observes.
+// These tests assert the limits that docs/guides/guarantees.md states, each by what a client observes.
 
 // newOrderlessSources returns unordered sources whose ids and times show no order either.
 func newOrderlessSources(sourceCount, rowCount int, cursorType source.CursorType) []*testSource {

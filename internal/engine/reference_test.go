@@ -9,7 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
 
-// The reference merges restate docs/development/architecture.md over whole streams in memory: no pages, cursors or replies.
+// The reference merges restate docs/internals/architecture.md over whole streams in memory: no pages, cursors or replies.
 // They share no code with package merge, and so they also freeze the order of the token format.
 
 func getRowName(each *testSource, row testRow) string { return each.name + "/" + each.formatID(row) }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTranslationTablesHoldValidQueries(t *testing.T) {
-	page, err := os.ReadFile("../../docs/query-translation.md")
+	page, err := os.ReadFile("../../docs/reference/query-translation.md")
 	require.NoError(t, err)
 	schema := Schema{
 		{Name: "amount", Type: Number}, {Name: "attachments", Type: Text}, {Name: "extension", Type: Keyword}, {Name: "from", Type: Keyword},

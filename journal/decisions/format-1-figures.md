@@ -12,7 +12,7 @@ scripts/benchmark --json results.jsonl && scripts/summarize-benchmark results.js
 ```
 
 - One virtual machine with 32 AMD EPYC cores, on a host with other tenants, runs the engines, the sources and the
-  [load generator](../../docs/development/workloads.md). Each file in `workloads/` gives its node count. `memory_limit` is 512 MiB.
+  [load generator](../../docs/internals/workloads.md). Each file in `workloads/` gives its node count. `memory_limit` is 512 MiB.
 - 60 sources are behind emulated links of 80 to 300 ms. Rows have 500 bytes, and replies are uncompressed.
 - Every page goes to a random node, and every row is checked. No run had a wrong page.
 - The floor is 300 ms, one round trip to the slowest source, unless a row says otherwise.
@@ -71,7 +71,7 @@ The targets are resident memory within 512 MiB, steady throughput, and a quick 5
 | latency of `pushed-peak` | The machine is about 90% busy, and the simulated sources and the load generator take over half of that. With `--walks 2000` (7,400 pages/s) the p99 is 303, 303, 303. |
 | latency of `kill-third` | The same load, and a balancer too. With `--walks 2000` the p99 is 322, 340, 321. |
 | CPU of a pushed page | System calls on loopback take about 260 µs, and allocation and garbage collection as much again. A lightly loaded node takes more, 1.4 ms in `pushed-think`, because most replies wake an idle thread. |
-| CPU of a scan | Receiving, validating and matching 39,000 rows, which are 19 MB, takes about 28 ms. A [gateway](../../docs/gateway.md) moves that work to the source. |
+| CPU of a scan | Receiving, validating and matching 39,000 rows, which are 19 MB, takes about 28 ms. A [gateway](../../docs/guides/gateway.md) moves that work to the source. |
 
 ## Uneven federations
 
@@ -98,7 +98,7 @@ reply, and with an opaque cursor the request for the missing rows must wait for 
 200 engine machines of 1 core, 60 source machines of 2 cores, and 36 load machines of 2 cores, all virtual, with processors
 that differ by up to a factor of two. The sources are in six sites 80 to 300 ms away, with an MTU of 1,500, a cap of 300 Mbit/s
 for each machine, BBR and gzip. The traffic runs through tunnels that take about as much CPU as the engine does. Each load machine
-runs one [shard](../../docs/development/workloads.md#on-several-machines) of 5,000 walks that start at pages 5 to 28; each page goes to a random engine,
+runs one [shard](../../docs/internals/workloads.md#on-several-machines) of 5,000 walks that start at pages 5 to 28; each page goes to a random engine,
 and every row is checked. The floor is `fedsearch workload probe`, which fetches the same rows uncompressed over open connections,
 at about the same rate and with no scans beside it. Runs last 20 or 30 s, and every valid run is listed. Figures are of commit
 `3a51def`; those after a semicolon, and the scans with think time, are of `7cda1a7`, on 199 engines. No page was wrong.
@@ -120,7 +120,7 @@ at about the same rate and with no scans beside it. Runs last 20 or 30 s, and ev
 - With think time, a scan brings 5.5 MB and about 200 ms of work to an engine's one core, which it shares with the tunnel. That
   is the likely cause of the miss; it was not isolated.
 - A scan takes about four round trips here, against one on emulated links, most likely because its connections start slowly. A
-  [gateway](../../docs/gateway.md) avoids the transfer.
+  [gateway](../../docs/guides/gateway.md) avoids the transfer.
 
 | Without scans | Think time | No think time |
 | --- | --- | --- |

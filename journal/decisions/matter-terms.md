@@ -35,7 +35,7 @@ A production is derived from an ordinary export with originals, so resuming, rep
 checkpoint replaces two `fsync` calls for each document. Readers disagree on whether a doubled `þ` is an escape, so a value's `þ` is written as `Þ`, which a search treats as the same letter.
 
 ## The guide on real servers
-A model that had built none of this followed [the guide](../../docs/matter.md) on 5,681 planted rows in nine sources: PostgreSQL, OpenSearch, MinIO and Gitea read directly, and MariaDB, a directory and
+A model that had built none of this followed [the guide](../../docs/guides/matter.md) on 5,681 planted rows in nine sources: PostgreSQL, OpenSearch, MinIO and Gitea read directly, and MariaDB, a directory and
 three Dovecot accounts behind a gateway. A third of the mails had an attachment, in 13 formats that included MSG, `winmail.dat` and RTF. It tagged rows with the review file, and not on the web page.
 
 The hits and unique hits of four terms equalled the planted ones, for two people with five identifiers each, and so did the hits in each type of source. The export had exactly the 979 expected rows. A production

@@ -83,7 +83,7 @@ rows, one row in 7 without a time, pages of 1 and 2 rows, and `-changes 900`. Sm
 
 The first checker was stricter than the documents in five ways. It now allows marks in changed ties that ids order, a repeat in a
 long unverified run, `cursor_expired` after two expiries within one request, the short timeout after an incomplete page, and a `late`
-row of a previous page that comes again. The first two were missing from `docs/guarantees.md`. It also counts a request as in flight
+row of a previous page that comes again. The first two were missing from `docs/guides/guarantees.md`. It also counts a request as in flight
 for only half of its latency, because a source notices a cancellation late.
 
 ### What remains

@@ -1,4 +1,4 @@
-// Package native is the connector for sources that speak the native protocol, described in docs/sources/native.md.
+// Package native is the connector for sources that speak the native protocol, described in docs/reference/sources/native.md.
 package native
 
 import (

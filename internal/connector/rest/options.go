@@ -47,7 +47,7 @@ const (
 	keyString  = "string"
 )
 
-// options is a source entry, laid over its preset. docs/sources/rest.md describes each key.
+// options is a source entry, laid over its preset. docs/reference/sources/rest.md describes each key.
 type options struct {
 	httpsource.Options `yaml:",inline"`
 

@@ -1,5 +1,5 @@
 // Package catalog holds the history of the configured sources, so that a token can name 1,000 of them, with their
-// settings, by one revision. docs/catalog.md describes the file.
+// settings, by one revision. docs/guides/catalog.md describes the file.
 package catalog
 
 import (

@@ -2,7 +2,7 @@
 //
 // A token is base64url of: format version (1 byte), key id (2), and the AES-SIV encryption of the plan, the source
 // names, and a bit stream with the state. It holds no clock value and no random value, so equal contents give
-// equal tokens. docs/development/token-format.md has the layout.
+// equal tokens. docs/internals/token-format.md has the layout.
 package token
 
 import (

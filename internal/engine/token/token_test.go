@@ -83,7 +83,7 @@ func generateContinuation(random *rand.Rand, planned *plan.Source, key iterator.
 	}
 }
 
-// generateWorstState returns a state at the limits that docs/development/token-format.md states. Half of its sources are restarted,
+// generateWorstState returns a state at the limits that docs/internals/token-format.md states. Half of its sources are restarted,
 // and those without a key have been moved back.
 func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 	state := merge.NewState(walkPlan.GetMergePlan())

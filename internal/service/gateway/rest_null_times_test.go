@@ -69,7 +69,7 @@ func checkNavigationAmongNullTimes(t *testing.T, random *rand.Rand) {
 	checkPagesAround := func(request api.SearchRequest) {
 		actual, firstPage := f.readBothDirections(t, request)
 		start := 0
-		if firstPage.NoPreviousReason != "" { // docs/navigation.md: Previous needs null times at opposite ends of the two orders.
+		if firstPage.NoPreviousReason != "" { // docs/guides/navigation.md: Previous needs null times at opposite ends of the two orders.
 			require.False(t, isDeclared, "no_previous_reason is %s", firstPage.NoPreviousReason)
 			start = max(len(expected)-len(actual), 0)
 		}

@@ -7,7 +7,7 @@ Cause: quotes protect a text only from a reader that splits at the comma.
 
 Fix: an apostrophe also precedes a trigger after a semicolon, tab, `|` or line break, and `=` at the start of a word. The fix
 was tested by splitting the file, not in a spreadsheet. Cost: such texts differ from their source until they are restored as
-docs/cli.md describes. A resumed file keeps the rule with which it began, so the checkpoint has version 3.
+docs/reference/cli.md describes. A resumed file keeps the rule with which it began, so the checkpoint has version 3.
 
 An independent test of the upgrade confirmed that a program which restores texts by the rule of 311a144 reads the added apostrophes as
 text, also in ordinary mail. No file serves both readers: that rule fixes every byte of a text after its first.

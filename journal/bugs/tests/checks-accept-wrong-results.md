@@ -1,6 +1,6 @@
 # The checkers accepted results that the guarantees forbid
 
-- **Found by:** a review of the checkers against `docs/guarantees.md`.
+- **Found by:** a review of the checkers against `docs/guides/guarantees.md`.
 - **Symptom:** A history with a lost row, a false refusal or an exceeded limit could pass.
 - **Cause:** Allowances were added for open bugs and for timing, and were wider than either needed.
 - **Fix:** See the table.
@@ -29,7 +29,7 @@ Two runs of two rounds, with nodes and gateways that were built with the race de
 
 | allowance | reason |
 | --- | --- |
-| `timeout` until 3 s after a hang, and after an earlier timeout with `allow_incomplete` | `docs/scheduling.md` states both short waits. |
+| `timeout` until 3 s after a hang, and after an earlier timeout with `allow_incomplete` | `docs/guides/scheduling.md` states both short waits. |
 | a burst of one second | The source sees arrival times on a busy machine. The largest burst was 0.23 s, and `TestLimitsAreDividedByFleetSize` checks 0.1 s in simulated time. |
 | canceled HTTP/2 requests do not count | Counting them failed 8 of 12 runs. The source's handler noticed the reset up to about 2 ms after the next request. |
 | an unmarked repeat in a very long run of unordered ties | It is open: `TestTieThatMovesAheadInAVeryLongRunIsMarked`. |

@@ -82,7 +82,7 @@ func listConstantParameters(values []config.Value) (parameters []config.Value) {
 	return parameters
 }
 
-// isCredential reports whether parameter has one of the names that docs/changing-sources.md reserves for credentials.
+// isCredential reports whether parameter has one of the names that docs/guides/changing-sources.md reserves for credentials.
 func isCredential(parameter config.Value, entryValues []config.Value) bool {
 	name := parameter.Keys[len(parameter.Keys)-1]
 	if normalized := normalizeName(name); normalized == "client_id" || normalized == "clientid" {

@@ -13,7 +13,7 @@ const INNER_FORMULA = /([;|\t\r\n][\p{Z}\p{C}"]*)('*[=+\-@＝＋－＠])|( "*)('
 /** @typedef {{row: Api.Row, json: string}} ExportedRow A row, and its text as the server wrote it. */
 
 /**
- * Always quotes, and puts an apostrophe before each possible formula. docs/cli.md says how to restore text.
+ * Always quotes, and puts an apostrophe before each possible formula. docs/reference/cli.md says how to restore text.
  * @param {string} text
  */
 export function formatTextCell(text) {

@@ -24,6 +24,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
@@ -95,6 +96,11 @@ func startSite(t testing.TB, replicaCount int, directEntries ...string) *testSit
 	var urls []string
 	for replicaIndex := range replicaCount {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/"+native.GatewayStripePath {
+				// On a busy machine, loopback looks like a distant link. Its stripes would bypass the counters and intercept.
+				http.NotFound(writer, request)
+				return
+			}
 			isSiteRequest := request.URL.Path == "/_site"
 			if isSiteRequest {
 				started.countRequest(request)

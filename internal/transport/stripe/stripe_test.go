@@ -151,8 +151,10 @@ func TestReplyWhoseStripeMissesTheJoinTimeoutIsSentWhole(t *testing.T) {
 	t.Parallel()
 	server, client := startLocalServer(t, false)
 	server.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, next http.HandlerFunc) {
-		if getStripeIndex(request) == 2 {
-			time.Sleep(joinTimeout + 200*time.Millisecond)
+		if asked, _ := parseReference(request.URL.RawQuery); asked.index == 2 {
+			if reply := server.table.Load().findReply(request, asked); reply != nil {
+				<-reply.ctx.Done()
+			}
 		}
 		next(writer, request)
 	}))

@@ -148,6 +148,15 @@ handler, which points to the hosts, but a regression is not ruled out.
 
 Killing nodes at the sites' peak, and loss on the uneven sources, were not repeated.
 
+## The questions for the third table
+
+The second table left four questions that one machine cannot answer, since its links have no congestion window and its 200 nodes share 32 cores.
+
+1. What delays the slowest 1% through gateways on real TCP: retransmissions, slow start, dials, queues or one saturated source? A quarter of the fleet can show that.
+2. With the guard against connection storms, does the p99 hold at 200 nodes, 20 sites and 1,000 sources? Does it hold at 0.3% loss, while replicas freeze, and when a third of the nodes dies at peak?
+3. Does goodput hold under overload?
+4. Is the p99 on the equal sources a regression or the noise of the hosts? Both builds run at the same time on the same machines, so that they share the noise.
+
 ## One machine
 
 The manual's table of simulated sources is `5d8bb48a` against d9fd47e2, on an idle host with 32 cores. Three workloads at a time had 8 cores each, with 3 s of warm-up and 5 s of measurement. `first-page` and `newest` had 100

@@ -1,7 +1,7 @@
 # Design decisions
 
 Each entry states a problem, the options that were tried with their figures, and the choice. An entry describes the code at the time
-of writing; [the manual](../../README.md#documentation) describes the product. [`../bugs`](../bugs) has the bugs, by area.
+of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`](../bugs) has the bugs, by area.
 
 | Entry | Subject |
 | --- | --- |

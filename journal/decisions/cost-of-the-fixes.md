@@ -95,3 +95,65 @@ after 5 s of warm-up. `slow-link-readers` and `latency-step` ran for 30 s on 4 c
 | `live` | 11.5 to 11.6 | 4.34 to 4.71 |
 
 `pushed-peak` served 10,432, 10,684 and 6,459 pages/s with 311a144, and 8,486, 8,664 and 7,981 with b767123.
+
+## Single cases
+
+Each table gives the cases that a release made slower than the one before it. Later releases have removed some of these costs.
+
+### 0.4.0
+
+| Case | Cost |
+| --- | --- |
+| Long runs of ties with no declared order | About ten times the requests in runs of 800. Set `orders_ties_by_id` where it holds. |
+| A bookmark of token format 1 | Its first resume reads the consumed rows again, up to 128 replies a source. |
+| Fixed pages | Joining two pages takes three requests instead of two. |
+| IMAP | A query on the body downloads whole messages. Searches by name download header fields, as do those by address except on Dovecot. |
+| An OpenSearch index that sets `dynamic`, even to `strict` | A search reads every document that lacks a searched field. `fedsearch check` warns of it. |
+| An OpenSearch `time` inside a `nested` object | Each page of a time order visits every match. |
+| Redmine | One more round trip a reply, and time bounds are an hour wider. Set `filter: {time_margin: 0s}` for a server in UTC. |
+| Gitea, Graph and `mailboxes_prefix` | One more request for each pull request and review, or to list the mailboxes. |
+| PDFs on a small node | More are listed as `too large`. Raise `memory_limit`. |
+| A silent node | Its fraction of each source's `limits` stays unused. Remove a lost machine from `peers`. |
+| The web page | Next and Previous ask the sources again for a page that it has shown. |
+| Token size | A few more bytes a source, so a full token holds slightly fewer sources. |
+
+### 0.5.0
+
+| Case | Cost |
+| --- | --- |
+| A list of words or numbers on OpenSearch | It reads a part of the index, and has no exact hit count. |
+| Turkish or wrapped Japanese text in PostgreSQL | A rare word is scanned for, despite the trigram index. |
+| IMAP with several folders | One more round trip after a message was deleted or moved. |
+| A source with inexact time ranges | Its last page reads up to 1,000 rows again, in 10 round trips, or more with short replies. |
+| The first page from a `start_time` in `oldest` | It needs every source. |
+| An OpenSearch `keyword` that many documents lack | A search reads them all if the mappings have ever changed, or without `cluster:monitor/state`. It fails while `_cluster/state` is unavailable. |
+| An OpenSearch `keyword` that names people, with `ignore_above` and no text field | A search reads the whole index. |
+| A search by address on Dovecot | It downloads address fields, at one more round trip. |
+| IMAP's `server_search: text` | It saves no download of a body. Use a gateway. |
+| REST | One unfiltered page for a search with a pushed condition. The end of a sortable list takes one or two more requests, or a second pass of up to 10,000 rows. If those keep failing, the source is unverified. |
+| An unordered source whose ids and times have no order | More requests with short or fixed replies, and a replay where its replies always end at one row. Several changes at the position can mark all its remaining rows with `may_repeat`. |
+| A bookmark of token format 1, over 128 replies deep | Its first resume replays the source. |
+| The last page of a review in the web page | It reads the search again to find arrivals, and pauses after 20 s. The audit log shows those rows twice. |
+| PDFs | The searched text of two manuals is 26% and 32% longer. |
+| `--originals` from S3 | One more request for each object. |
+
+### 0.6.0
+
+| Case | Cost |
+| --- | --- |
+| An OpenSearch search with a condition | A second round trip. |
+| An OpenSearch index with replicas | All searches read the same copy of a shard, which can be its primary, so replicas add no throughput. |
+| The last pages of an IMAP folder in `interleave` | They open the folder again. |
+| A source with short replies | Up to eight more requests where two replies share no row. |
+| A `native` source with inexact ranges | 1 to 10 more requests at its end, or a binary search by offset after `start_time` or a previous page. A source that rejects that offset is listed as unverified. |
+| Rows without a readable time that exact ranges omit | They come at the end of their source, which takes about five more requests. |
+| An unordered source whose ids and times show no order | An insertion that more than doubles it makes it repeat with `may_repeat`, and fails a count. |
+| A full token | A changed source can mark all its remaining rows, and a resumed count can start again. |
+| An unordered source with ordered ids or times | One more request and round trip for a page that ends with a reply. |
+| Long runs of unordered ties, with opaque cursors and no time range | The end of each run reads all earlier rows again. A run that changes during every pass is refused after 255 repeats. |
+| A source that starts with a row without a time | One more round trip for its first rows. |
+| A REST address or credential in the form of a project, such as `/teams/legal` or `wiki_token` | Changing it voids new bookmarks. An earlier gateway refuses a stream that a new one began with such a project. |
+| A REST list with `cursor` or `link` paging | Its end can take one more request, or a second pass. |
+| Gitea | Up to two more requests if a reply has no issue, and two if it has no pull request. |
+| Mail and texts of up to 1 MiB that have escapes | The row holds a decoded copy, for a mail in `attachment_text`. That takes more time and memory, and an archive is `too large` sooner. |
+| PDFs | The searched text of generated documents is about 27% longer. A phrase can match across a short first or last line of a page. |

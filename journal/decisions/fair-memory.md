@@ -52,3 +52,17 @@ of the capacity free instead would cost every load that has one account; that wa
 The early refusal went by caller alone, so it was first deleted. In `workloads/overload-first-pages.yaml` the node then
 planned 20,000 requests only to refuse them, and served 41 to 164 pages a second against 301 to 432 for 474762e. It is
 back, once the sources are known: 413.
+
+## Bounds outside the leases
+
+Admission also shrinks by the memory that connections and queues hold, which is measured after each garbage collection and
+estimated from the number of goroutines until the next. Each caller's
+cheap pages keep an equal part of 2% even then. One reply keeps at
+most 4 MiB of rows, or 48 MiB divided by the number of sources that the page may read, and at least one row. A larger reply is requested again with a smaller limit, unless it is a range of which a third fits.
+
+A lease also covers the encoded filters of a long query, and an explanation has a lease until it is written. Two budgets apply before admission:
+
+| Share | What it bounds | The excess |
+| --- | --- | --- |
+| about 6% | the part of each request header beyond 16 KiB | has its connection closed; so do headers over 2 KiB, beyond 256 of them, while live memory is above about 75% |
+| 30%, on a gateway | request bodies of 16 KiB or more, at three times their decompressed size | waits a second, then gets `rate_limited` |

@@ -153,3 +153,21 @@ inside itself, and 3 with a second fault during a replay or an incomplete page. 
 
 Those two pages were in walks with `allow_incomplete`. The one that was inspected had jumped back 2,986 rows, beyond any history: the
 simulator's cycle is two pages of the request's limit, and the search for an anchor asks for 1,000.
+
+## Which loops are found before a row repeats
+
+A faulty cursor can lead back to rows that were consumed, once or in a cycle. If the source has a key, the engine sees that before any row
+repeats, except inside a long run of ties that have no declared order. It does so for an unordered source too in these cases:
+
+- The cursor leads to the first row, or to one of the recent rows whose fingerprints the token holds. A token with few sources holds up
+  to 2,000 for each, and one with 60 sources only a few.
+- The source's ids or times have so far only increased, or only decreased, and now turn back.
+- The source has one cursor for each reply, and fills its replies up to the requested limit. The engine then has one reply overlap the next. If the source ends every reply at
+  some row, the engine reads up to 32 replies ahead, and then replays a source that is at most 256 replies deep.
+- Its opaque cursor leads back by at most three replies, which are fixed or short. The engine reads two replies ahead if the fingerprints cover less.
+- The source has `loop_guard: run_ahead`, which finds every cycle that its second cursor meets, at the cost of up to three times the reads. The guard applies to
+  walks that begin while it is on, until it is turned off.
+
+In any other case, **rows of an unordered source repeat without the mark**. If the cursor leads back once, they repeat once. In a cycle they
+repeat until the source has served about six times its distinct rows, and then the walk fails with `cursor_loop`. A cycle of over 128 replies
+first takes up to two more laps, with the mark.

@@ -57,3 +57,19 @@ A further 203 tokens that were as full as their release accepts, and 198 checkpo
 
 - A keyset position of format 1 with only 12 bits of its anchor and no cursor restarts its source, with marks.
 - The conversion has about 2,000 lines, not the 1,200 that were planned. A third of them serve gateways.
+
+## What each stored part becomes
+
+| Stored | Becomes |
+| --- | --- |
+| The plan | The same plan, with the grammar, the turn rule and the `source.KeyRules` with which the walk began. |
+| A key and its ties, an anchor, or a keyset cursor | A continuation of the same kind, with the cursor as its hint. |
+| The progress of a replay | Nothing. The search for the position starts again. |
+| Marks for some rows of a stream without a key | Marks for all its remaining rows. |
+| Where the rows without a time were inferred to be | Where that contradicts the default of a source with exact ranges, the position keeps it: those rows have passed, or a filter reads them at the end, also with `read_mode: sequential`. |
+| The row list of a bookmark | The same list, unless the page starts inside a run of ties or is an interleave through a gateway. Such a page is merged once, and gets a new bookmark. |
+| A position behind a gateway | A continuation of `KindGatewayCursor`, which the gateway converts when it first reads from it. |
+
+An earlier gateway sent its matches and some progress markers, and a token counts those. If the token holds the gateway's cursor, the new
+gateway decodes that. Otherwise it reads the consumed rows once more, and counts the rows that were matches or markers up to the anchor. If they have
+changed, it marks the rows that come again. In an interleave that defers sources, such a source has no turn until it has a slot, if the gateway may filter or the token is full.

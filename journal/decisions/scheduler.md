@@ -176,3 +176,15 @@ its requests divided by the quota. These were considered, and not built:
 ## The latency step, again
 In four alternating runs on 4 shared cores, the p99 of large pages was 139, 135, 136 and 135 ms, and 160, 138, 135 and 135 in `390afb7`. Nothing was changed for it. The earlier misses
 probably came from the machine's load.
+
+## Downloads under `max_concurrency`
+
+A download from an `s3` or `rest` source counts against `max_concurrency` until its client has read it. Downloads never use the
+reserved quarter, and one scan or background request may use it while they hold the rest. With `max_concurrency: 1`, or without `peers` and with less than twice
+`fleet_size`, a node has only one slot. A download gives it up once a page has waited an eighth of `source_timeout`, and continues with a `Range` request,
+which goes before other requests once it has waited 5 s. That needs `Accept-Ranges: bytes` and a strong `ETag` from the source.
+
+Any other download, such as one from a gateway or one whose range is refused, gives up the slot after five eighths of `source_timeout`. It then
+reads the original again from its start, and fails with `source_changed` unless the length and the bytes already sent are the same. It holds the
+slot for twice the time of that second reading, during which pages can fail with `rate_limited`. After 20 times `source_timeout` of waiting for the
+source, it keeps the slot to its end.

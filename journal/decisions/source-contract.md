@@ -55,3 +55,13 @@ while the position is a key: once that row is deleted, the unread ones among the
 ## What remains
 
 A declaration that is false only for rows which the ranges omit is invisible to a walk. Only `fedsearch check` and a catch-up's second access path find it.
+
+## The requests that check a contract
+
+These are the only requests that check a contract. Each is sent about once in a walk.
+
+| Request | When | A contradiction |
+| --- | --- | --- |
+| The last row without a time | The ranges end, or may end on this page, and `null_keys` is implied or says that such rows end the order. | That row does not lead a source whose entry implies `first`. |
+| The rows after a reply | That reply ends with the first rows of a trailing segment. | One of them has a time. |
+| A range after the last row | A result that was read by cursors has ended, and the source applies ranges. | It has a row to which no cursor leads, as under a result cap. |

@@ -167,3 +167,31 @@ requests as evidence caused a false hang in the engine's simulation.
 With rows of 100 KB, 100 users took a node with `peers` to 1.0 GiB of 512 MiB, in HTTP/2 stream buffers and chunks. With both
 bounded it was 475 MiB, but 0.8 pages/s, since replies failed for memory after the source had sent them. Admitting requests by
 their expected size gave 10.4 pages/s, against 4.9 without `peers` on the same loaded machine.
+
+## Limits while the owner changes
+
+A candidate that stands in for the owner asks the earlier candidates for a permit before each request, and the first that
+answers counts the request against `limits`. A node that is silent loses its permits.
+
+A node that gets no such answer, like the owner itself, needs *votes*. Up to 12 nodes have one vote each for a source, and lease
+it to one node at a time, for a second. A node may use the fraction of `limits` that it holds of the votes. Nodes that refuse
+connections do not count. So the limits hold through restarts, pauses, partitions, reloads and key rotations, at this price:
+
+| Case | Effect on a source with `limits` |
+| --- | --- |
+| A busy owner is killed. | Under `max_concurrency`, its successor first waits twice the source's latency. |
+| An owner gets `SIGTERM`. | Its drain also waits for the requests that other nodes send with its permits. |
+| A node is paused or cut off. | The others leave its fraction unused. With one of three nodes silent, `max_concurrency: 4` allows them 2 requests. Remove a lost machine from `peers`. |
+| All 12 candidates are down. | The running node that follows them in the same order gives the permits. If they are silent, it allows one request at a time and a twelfth of the rate. |
+| A page times out behind the wait for another node's permit, or waiting for such a fraction of `max_concurrency`, or of a rate that would otherwise suffice. | The answer is 503 `overloaded`, and names no source. |
+
+The limits can be exceeded in these cases:
+
+| Case | The source may receive |
+| --- | --- |
+| For more than about 2 s, a group of nodes has too few votes for one request. It cannot tell whether the others are gone for good, and goes on searching. | one more request in flight from each such group; from a node without any vote, also one vote's fraction of the rate |
+| Downloads fill the fraction of a group of nodes that is cut off. | one more request in flight from each such group |
+| All 12 candidates of the source are down, and another node takes over from the one that stood in for them. | the requests of both, until those in flight have ended |
+| Nodes have very different lists of `peers`. | up to its limits once from each group of nodes |
+| Running nodes refuse each other's links, as with a firewall that sends resets, or releases with different link protocols. | its limits once from each group of nodes |
+| A request goes on at the source after its node has failed and its lease has expired, or after it was cancelled. | those requests, beyond `max_concurrency` |

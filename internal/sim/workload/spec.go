@@ -19,7 +19,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
-// Spec is the content of a workload file. docs/internals/workloads.md describes each key.
+// Spec is the content of a workload file. docs/internals/workloads.md has an example.
 type Spec struct {
 	// Name is the file's name without its extension.
 	Name        string          `yaml:"-"`

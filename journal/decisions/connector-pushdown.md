@@ -43,3 +43,9 @@ selectors, which the matcher ignores, are now a separate condition that accepts 
 
 `k3a/html2text` was read and not used. It puts no space between table cells or `div` elements, which joins words, and
 drops everything after a `head` that is not closed. The tokenizer of `golang.org/x/net/html` needs 50 lines around it.
+
+## Fragments in OpenSearch
+
+A zero-width space splits a word into several terms, so the cluster also returns the documents whose terms could be fragments of the word, in up to 12
+more passes over the term dictionary. Those documents are few for a word or a name, and were 5 to 12% of an index of English tickets for a list of 20 to 44
+words or numbers.

@@ -50,6 +50,8 @@ A million rows of 500 bytes from ten simulated sources at 80 to 300 ms, in the o
 | Export with the ledger | 20.6 to 21.6 s | 11.2 to 15.1 s | 94 MB |
 | Catch-up | 24.4 to 26.1 s | 14.5 to 15.6 s | 100 MB |
 
+One catch-up of an `interleave` of the same rows, with its second walk, took 44 s.
+
 ## What failed
 
 - The first second walk ended the pass with `token_budget_exceeded`, since a time order needs every cursor in the token. Such a refusal now ends only that walk.

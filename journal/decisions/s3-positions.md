@@ -50,3 +50,9 @@ Counting a word in 2,000 small objects, 100 ms away, three runs each:
 | --- | --- | --- |
 | 32 | 8.4 to 8.7 s | 63 and 16 listings: 7.9 s |
 | 64 | 4.3 to 4.4 s | 32 and 8 listings: 4.0 s |
+
+## What bounds a scan
+A scan lists up to 1,000 keys or 16 MiB of objects, downloads them 256 at a time, and then lists the next ones. The slowest of four limits sets its
+duration: one round trip for every 200 files, the bytes over the link's bandwidth, the store's request rate, and the extraction on the 4 cores that one
+scan may use. By this model, 100,000 files of 200 KB on a link of 100 Mbit/s and 100 ms take 50 s of round trips and 27 minutes of transfer. A gateway
+beside the store removes both.

@@ -25,7 +25,7 @@ func (f StreamFormat) CheckReply(actual StreamFormat) error {
 		return nil
 	}
 	return Errorf(api.SourceReconfigured, "the order or the fields of its rows changed: "+
-		"its id has another type or collation on the server, or a gateway has other settings for it")
+		"its id has another type or collation on the server, an index was closed or opened, or a gateway has other settings for it")
 }
 
 // ReportStreamFormat stores actual in ReplyStreamFormat, and returns an error if the request's position has another format.

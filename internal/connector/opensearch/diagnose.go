@@ -30,6 +30,9 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 	warn := func(format string, arguments ...any) {
 		findings = append(findings, source.Finding{Message: fmt.Sprintf(format, arguments...)})
 	}
+	for _, name := range m.unreadable.listNames() {
+		warn("the index %s is %s, so every search has a row that names it; exclude it in `index` if it need not be searched", name, m.unreadable.causeByName[name])
+	}
 	for _, member := range c.members {
 		switch {
 		case member.fieldType == 0:
@@ -39,7 +42,7 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 		case m.mayBeMappedLate[member.path]:
 			warn("a search on field %q reads every document that lacks %q, because an index sets \"dynamic\"", member.name, member.path)
 		case m.mayBeUnindexed(member.path, member.fieldType):
-			count, err := c.countDocuments(ctx, appendMissingClause(nil, member.path, member.path, true)[0])
+			count, err := c.countDocuments(ctx, m, appendMissingClause(nil, member.path, member.path, true)[0])
 			if err != nil {
 				return append(findings, source.Finding{IsFault: true, Message: err.Error()})
 			}

@@ -63,6 +63,7 @@ type indexIdentity struct {
 }
 
 // countUnchangedIndexes returns how many of m.indexNames have their UUID in response, which answers identitySearch.
+// It returns 0 if an unreadable index of m has answered.
 func (m *mapping) countUnchangedIndexes(response json.RawMessage) (count int) {
 	var reply identityReply
 	if json.Unmarshal(response, &reply) != nil {
@@ -70,6 +71,9 @@ func (m *mapping) countUnchangedIndexes(response json.RawMessage) (count int) {
 	}
 	isListed := map[indexIdentity]bool{}
 	for _, shard := range reply.Error.FailedShards {
+		if m.unreadable.causeByName[shard.Reason.Name] != "" {
+			return 0
+		}
 		isListed[shard.Reason] = true
 	}
 	for _, name := range m.indexNames {
@@ -94,11 +98,7 @@ func (c *connector) detectInlineCheck(ctx context.Context, m *mapping) (isUnchan
 	}
 	var reply struct{ Responses [1]json.RawMessage }
 	err := runWithinLimits(ctx, func() error {
-		response, err := c.sendLines(ctx, multiSearchEndpoint, multiSearchParameters, identityHeader, identitySearch)
-		if err != nil {
-			return err
-		}
-		return decodeDocument(response, &reply)
+		return c.fetchDocument(ctx, c.getSearchURL(m, multiSearchEndpoint, multiSearchParameters), &reply, m.getHeader(identityHeader), identitySearch)
 	})
 	if failure, isFailure := errors.AsType[*source.Error](err); err != nil && (!isFailure || failure.IsRetryable()) {
 		return false, err
@@ -124,8 +124,8 @@ func (c *connector) prepareInlineCheck(ctx context.Context, m *mapping) {
 // searchWithInlineCheck is one search of readPage, followed by identitySearch. It sets check.isPassed.
 func (r *hitReader) searchWithInlineCheck(ctx context.Context, search object) error {
 	c := r.connector
-	response, err := c.sendLines(ctx, multiSearchEndpoint, multiSearchParameters,
-		searchHeader, search, identityHeader, identitySearch)
+	response, err := c.sendLines(ctx, c.getSearchURL(r.mapping, multiSearchEndpoint, multiSearchParameters),
+		r.mapping.getHeader(searchHeader), search, r.mapping.getHeader(identityHeader), identitySearch)
 	if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !failure.IsRetryable() {
 		// The account may have lost the permission for _msearch, or the search is at fault. A plain search shows which.
 		c.inlineCheckSupport.Store(supportUnknown)

@@ -27,7 +27,8 @@ const (
 	maxMappingAge = time.Minute
 
 	mappingParameters = "expand_wildcards=all&filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid," +
-		"*.settings.index.mapping.ignore_above,*.settings.index.mapping.ignore_malformed,*.settings.index.mode,*.settings.index.max_result_window"
+		"*.settings.index.mapping.ignore_above,*.settings.index.mapping.ignore_malformed,*.settings.index.mode,*.settings.index.max_result_window," +
+		"*.settings.index.number_of_shards,*.aliases.*.search_routing," + unreadableFilterPaths
 
 	// logsIgnoreAbove is the default of index.mapping.ignore_above in Elasticsearch's index mode logsdb.
 	logsIgnoreAbove = 8191
@@ -56,10 +57,14 @@ type property struct {
 	Fields     map[string]property        `json:"fields"`
 }
 
+type aliasDescription struct {
+	SearchRouting string `json:"search_routing"`
+}
+
 type indexDescription struct {
-	Mappings   property            `json:"mappings"`
-	Aliases    map[string]struct{} `json:"aliases"`
-	DataStream string              `json:"data_stream"`
+	Mappings   property                    `json:"mappings"`
+	Aliases    map[string]aliasDescription `json:"aliases"`
+	DataStream string                      `json:"data_stream"`
 	Settings   struct {
 		Index struct {
 			Analysis struct {
@@ -70,6 +75,12 @@ type indexDescription struct {
 				IgnoreAbove     json.Number `json:"ignore_above"`
 				IgnoreMalformed bool        `json:"ignore_malformed,string"`
 			} `json:"mapping"`
+			Blocks struct {
+				IsReadBlocked bool `json:"read,string"`
+			} `json:"blocks"`
+			// IsClosed is a setting that the cluster adds when it closes an index, and removes when it opens it.
+			IsClosed        bool   `json:"verified_before_close,string"`
+			ShardCount      int    `json:"number_of_shards,string"`
 			UUID            string `json:"uuid"`
 			Mode            string `json:"mode"`
 			MaxResultWindow int    `json:"max_result_window,string"`
@@ -91,7 +102,7 @@ type indexedField struct {
 
 func (f indexedField) isInteger() bool { return integerBitsByType[f.typeName] > 0 }
 
-// mapping holds what is true of every index of the source.
+// mapping holds what is true of every readable index of the source.
 type mapping struct {
 	fieldByPath map[string]indexedField
 	// dateByPath holds the time fields that are dates in the cluster.
@@ -108,7 +119,8 @@ type mapping struct {
 	pathsWithoutPositions []string
 	// isUnchanged is the result of verifyUnchangedMappings. It is false in a result of getMapping.
 	isUnchanged bool
-	// indexNames lists the indexes that had a mapping.
+	unreadable  unreadableIndexes
+	// indexNames lists the readable indexes that had a mapping.
 	indexNames  []string
 	uuidByIndex map[string]string
 	// topLevelNames lists the mapped members of a document.
@@ -159,7 +171,7 @@ func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 		ctx, cancel := c.newLoadContext(ctx)
 		defer cancel()
 		var indexByName map[string]indexDescription
-		if err := c.fetchDocument(ctx, "", mappingParameters, nil, &indexByName); err != nil && ctx.Err() != nil {
+		if err := c.fetchDocument(ctx, c.getIndexURL("", mappingParameters), &indexByName); err != nil && ctx.Err() != nil {
 			return nil, httpsource.NewTimeoutError()
 		} else if err != nil {
 			return nil, err
@@ -178,6 +190,8 @@ func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 }
 
 func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapping, error) {
+	unreadable := findUnreadableIndexes(indexByName)
+	maps.DeleteFunc(indexByName, func(name string, _ indexDescription) bool { return unreadable.causeByName[name] != "" })
 	indexes := slices.Collect(maps.Values(indexByName))
 	if len(indexes) == 0 {
 		return nil, source.Errorf(api.SourceInvalidResponse, "no index matches %q", c.options.Index)
@@ -186,6 +200,7 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 		fieldByPath: map[string]indexedField{}, dateByPath: map[string]*dateField{}, computedPaths: map[string]bool{},
 		constants: map[[2]string]json.RawMessage{}, sortPath: c.options.IDField, compareIDs: strings.Compare, loadTime: time.Now(),
 	}
+	m.unreadable = unreadable
 	m.mayBeMappedLate = map[string]bool{}
 	m.nullValues = map[[2]string]json.RawMessage{}
 	m.indexNames = slices.DeleteFunc(slices.Sorted(maps.Keys(indexByName)), func(name string) bool { return indexByName[name].isEmpty() })

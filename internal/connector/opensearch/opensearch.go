@@ -165,20 +165,27 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if err != nil {
 		return source.Cursor{}, err
 	}
-	if err := request.ReportStreamFormat(source.NewStreamFormat(mapping.getIDType())); err != nil {
-		return source.Cursor{}, cmp.Or(c.verifyIDType(ctx, mapping), err)
+	if err := c.reportStreamFormat(ctx, mapping, request); err != nil {
+		return source.Cursor{}, err
 	}
+	return c.fetchWithUnreadableRow(ctx, mapping, request, yield)
+}
+
+// fetchDocuments is FetchPage for the documents of the readable indexes.
+func (c *connector) fetchDocuments(
+	ctx context.Context, m *mapping, request source.PageRequest, yield func(*source.Row) error,
+) (source.Cursor, error) {
 	hasRows, next := false, source.Cursor{}
-	err = c.runWithIndexCheck(ctx, mapping, request.Filter, func(check *indexCheck) (err error) {
-		next, err = c.searchRows(ctx, mapping, request, c.buildQuery(mapping, request), check, func(row *source.Row) error {
+	err := c.runWithIndexCheck(ctx, m, request.Filter, func(check *indexCheck) (err error) {
+		next, err = c.searchRows(ctx, m, request, c.buildQuery(m, request), check, func(row *source.Row) error {
 			hasRows = true
 			return yield(row)
 		})
 		return err
 	})
 	// Only the sort values of a hit show the type by which the cluster has compared the cursor.
-	if errors.Is(err, errMalformedReply) || err == nil && !hasRows && request.Cursor.Valid {
-		err = cmp.Or(c.verifyIDType(ctx, mapping), err)
+	if errors.Is(err, errMalformedReply) || isUnreadableIndexError(err) || err == nil && !hasRows && request.Cursor.Valid {
+		err = cmp.Or(c.verifyStreamFormat(ctx, m), err)
 	}
 	return next, err
 }
@@ -212,7 +219,7 @@ func (c *connector) searchRows(
 
 // requireIDs fails if a document that matches clause has no id.
 func (c *connector) requireIDs(ctx context.Context, m *mapping, clause object) error {
-	count, err := c.countDocuments(ctx, object{"bool": object{"filter": clause, "must_not": object{"exists": object{"field": m.sortPath}}}})
+	count, err := c.countDocuments(ctx, m, object{"bool": object{"filter": clause, "must_not": object{"exists": object{"field": m.sortPath}}}})
 	if err == nil && count > 0 {
 		return errMissingID
 	}
@@ -220,7 +227,12 @@ func (c *connector) requireIDs(ctx context.Context, m *mapping, clause object) e
 }
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
-	return store.FetchRecord(ctx, c, id, yield)
+	err := store.FetchRecord(ctx, c, id, yield)
+	if m := c.mapping.Load(); errors.Is(err, source.ErrRecordNotFound) && m != nil && !m.unreadable.isEmpty() {
+		name := m.unreadable.listNames()[0]
+		return source.Errorf(api.SourceInvalidResponse, "no readable index has the record, and the index %s is %s", name, m.unreadable.causeByName[name])
+	}
+	return err
 }
 
 // OpenContent is unsupported: the whole document would show members that the configuration does not name.
@@ -238,35 +250,32 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 	if err != nil {
 		return api.HitCount{}, err
 	}
-	count, err := c.countDocuments(ctx, c.buildQuery(mapping, request))
+	count, err := c.countDocuments(ctx, mapping, c.buildQuery(mapping, request))
+	if !mapping.unreadable.isEmpty() {
+		return api.HitCount{Count: count + 1}, err // The row of the unreadable indexes counts too.
+	}
 	return api.HitCount{Count: count, Exact: filter.Kind == query.KindTrue}, err
 }
 
-func (c *connector) countDocuments(ctx context.Context, clause object) (int64, error) {
+func (c *connector) countDocuments(ctx context.Context, m *mapping, clause object) (int64, error) {
 	var reply struct {
 		Count  int64        `json:"count"`
 		Shards *shardCounts `json:"_shards"`
 	}
-	if err := c.fetchDocument(ctx, "_count", indexParameters, object{"query": clause}, &reply); err != nil {
+	if err := c.fetchDocument(ctx, c.getSearchURL(m, "_count", indexParameters), &reply, object{"query": clause}); err != nil {
 		return 0, err
 	}
-	return reply.Count, reply.Shards.checkComplete()
+	return reply.Count, c.checkShards(m, reply.Shards)
 }
 
-// send returns a reply with status 200. A nil body makes a GET.
-func (c *connector) send(ctx context.Context, endpoint, parameters string, body object) (*http.Response, error) {
-	if body == nil {
-		return c.sendLines(ctx, endpoint, parameters)
-	}
-	return c.sendLines(ctx, endpoint, parameters, body)
-}
-
-// sendLines is send for a body of one line for each of lines.
-func (c *connector) sendLines(
-	ctx context.Context, endpoint, parameters string, lines ...object,
-) (*http.Response, error) {
+func (c *connector) getIndexURL(endpoint, parameters string) *url.URL {
 	address := c.indexURL.JoinPath(endpoint)
 	address.RawQuery = parameters
+	return address
+}
+
+// sendLines returns a reply with status 200. The body has one line for each of lines, and a request without any is a GET.
+func (c *connector) sendLines(ctx context.Context, address *url.URL, lines ...object) (*http.Response, error) {
 	method, encoded := http.MethodGet, new(bytes.Buffer)
 	for _, line := range lines {
 		method = http.MethodPost
@@ -327,15 +336,11 @@ func describeErrorType(body []byte) string {
 	}
 }
 
-func (c *connector) fetchDocument(ctx context.Context, endpoint, parameters string, body object, target any) error {
-	response, err := c.send(ctx, endpoint, parameters, body)
+func (c *connector) fetchDocument(ctx context.Context, address *url.URL, target any, lines ...object) error {
+	response, err := c.sendLines(ctx, address, lines...)
 	if err != nil {
 		return err
 	}
-	return decodeDocument(response, target)
-}
-
-func decodeDocument(response *http.Response, target any) error {
 	defer response.Body.Close()
 	document, err := httpsource.BufferBody(response, maxDocumentBytes, nil)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // indexCheckParameters has local, so that the request needs no cluster manager.
-const indexCheckParameters = "expand_wildcards=all&local=true&filter_path=*.settings.index.uuid,*.aliases,*.data_stream"
+const indexCheckParameters = "expand_wildcards=all&local=true&filter_path=*.settings.index.uuid,*.aliases,*.data_stream," + unreadableFilterPaths
 
 // indexCheck is the state of the inline check during one page.
 type indexCheck struct {
@@ -29,7 +29,7 @@ func (c *connector) runWithIndexCheck(
 	ctx context.Context, m *mapping, filter query.Filter, search func(*indexCheck) error,
 ) error {
 	var check indexCheck
-	if _, terms := filter.SplitRangeBounds(); terms.Kind == query.KindTrue {
+	if _, terms := filter.SplitRangeBounds(); terms.Kind == query.KindTrue && m.unreadable.isEmpty() {
 		return search(&check)
 	}
 	check.isInline = c.inlineCheckSupport.Load() == supportConfirmed && m.allowsInlineCheck()
@@ -61,25 +61,34 @@ func runWithinLimits(ctx context.Context, sendRequest func() error) error {
 }
 
 // verifyIndexes fails if a name in m means a new index, since a search takes an index with that name, alias or data stream for the
-// old one. The retry then has the new mapping. An index that was only deleted hides no match.
+// old one. The retry then has the new mapping. An index that was only deleted hides no match. It also fails if a search
+// with ignore_unavailable may have omitted other indexes than m.unreadable.
 func (c *connector) verifyIndexes(ctx context.Context, m *mapping) error {
 	indexByName, err := c.fetchIndexIdentities(ctx, m)
 	if err != nil {
 		return err
+	}
+	if !m.unreadable.isEmpty() && !maps.Equal(m.unreadable.causeByName, findUnreadableIndexes(indexByName).causeByName) {
+		return c.discardMappings("the set of readable indexes has changed")
 	}
 	for name, index := range indexByName {
 		if m.hasIndex(name) && index.Settings.Index.UUID == m.uuidByIndex[name] {
 			continue
 		}
 		if names := slices.AppendSeq([]string{name, index.DataStream}, maps.Keys(index.Aliases)); slices.ContainsFunc(names, m.hasIndex) {
-			c.mapping.Store(nil)
-			c.verifiedMapping.Store(nil)
-			// A replaced index may be why detectInlineCheck found no expected UUID.
-			c.inlineCheckSupport.CompareAndSwap(supportRefused, supportUnknown)
-			return source.Errorf(api.SourceUnreachable, "an index was replaced, and the mapping will be read again")
+			return c.discardMappings("an index was replaced")
 		}
 	}
 	return nil
+}
+
+// discardMappings returns a retryable error that states cause.
+func (c *connector) discardMappings(cause string) error {
+	c.mapping.Store(nil)
+	c.verifiedMapping.Store(nil)
+	// The change may be why detectInlineCheck found no expected UUID.
+	c.inlineCheckSupport.CompareAndSwap(supportRefused, supportUnknown)
+	return source.Errorf(api.SourceUnreachable, "%s, and the mapping will be read again", cause)
 }
 
 func (m *mapping) hasIndex(name string) bool {
@@ -91,8 +100,11 @@ func (m *mapping) hasIndex(name string) bool {
 // for which the cluster renders no mapping. That has a permission of its own, and returns only the UUIDs.
 func (c *connector) fetchIndexIdentities(ctx context.Context, m *mapping) (map[string]indexDescription, error) {
 	fetchIndexes := func(endpoint string) (indexByName map[string]indexDescription, err error) {
-		err = runWithinLimits(ctx, func() error { return c.fetchDocument(ctx, endpoint, indexCheckParameters, nil, &indexByName) })
+		err = runWithinLimits(ctx, func() error { return c.fetchDocument(ctx, c.getIndexURL(endpoint, indexCheckParameters), &indexByName) })
 		return indexByName, err
+	}
+	if !m.unreadable.isEmpty() {
+		return fetchIndexes("")
 	}
 	if !c.isSettingsEndpointRefused.Load() {
 		indexByName, err := fetchIndexes("_settings/index.uuid")

@@ -169,7 +169,7 @@ func (r *hitReader) readResponse() error {
 	case clusters.Successful < clusters.Total:
 		return source.Errorf(api.SourceUnreachable, "only %d of %d clusters answered", clusters.Successful, clusters.Total)
 	case err != nil: // The hits before the error count, so they must not be partial results.
-		return cmp.Or(r.shards.checkComplete(), err)
+		return cmp.Or(r.connector.checkShards(r.mapping, r.shards), err)
 	}
 	return nil
 }
@@ -179,7 +179,7 @@ func (r *hitReader) readEnd() error {
 	if _, err := r.decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return r.classifyError(err)
 	}
-	return r.shards.checkComplete()
+	return r.connector.checkShards(r.mapping, r.shards)
 }
 
 func (r *hitReader) classifyError(err error) error {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// indexParameters includes the hidden and frozen indexes under a pattern, and makes a closed one a failure. By default
+	// indexParameters includes the hidden and frozen indexes under a pattern, and makes a closed one a failure unless getSearchURL omits it. By default
 	// the documents of all three are left out. preference selects the same copy of a shard for every request, since each copy
 	// refreshes at its own time.
 	indexParameters = "allow_no_indices=false&expand_wildcards=all&ignore_throttled=false&preference=fedsearch"

@@ -36,6 +36,8 @@ func TestServer(t *testing.T) {
 	t.Run("ResultWindow", f.testResultWindow)
 	t.Run("MovedAlias", f.testMovedAlias)
 	t.Run("InlineCheck", f.testInlineCheck)
+	t.Run("UnreadableIndexes", f.testUnreadableIndexes)
+	t.Run("ChangedReadability", f.testChangedReadability)
 	t.Run("Failures", f.testFailures)
 }
 
@@ -104,7 +106,7 @@ func (f fixture) testFailures(t *testing.T) {
 	}{
 		{"index: absent\nid_field: id", api.SourceInvalidResponse, "index_not_found_exception"},
 		{"index: absent-*\nid_field: id", api.SourceInvalidResponse, "no index matches"},
-		{"index: archive-*\nid_field: _id", api.SourceInvalidResponse, "index_closed_exception in the index archive-1"},
+		{"index: archive-1*\nid_field: _id", api.SourceInvalidResponse, "index_closed_exception in the index archive-1"},
 		{derived + "content.text", api.SourceInvalidResponse, "left out by the mapping"},
 		{derived + "title.raw", api.SourceInvalidResponse, "a multi-field"},
 		{derived + "name", api.SourceInvalidResponse, "an alias"},

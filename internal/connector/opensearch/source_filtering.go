@@ -63,7 +63,7 @@ func (r *hitReader) searchRemainingHits(ctx context.Context, request source.Page
 }
 
 func (r *hitReader) searchWithoutCheck(ctx context.Context, search object) error {
-	response, err := r.connector.send(ctx, "_search", searchParameters, search)
+	response, err := r.connector.sendLines(ctx, r.connector.getSearchURL(r.mapping, "_search", searchParameters), search)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,11 @@ func (b *RowBuilder) AddOverlongMember(name string) {
 	b.AddUnsearchablePart(name, "the row exceeds max_row_bytes")
 }
 
+// AddUnsearchedFields makes the next row match whatever values of the fields in names could make it match.
+func (b *RowBuilder) AddUnsearchedFields(names []string) {
+	b.withheldNames = append(b.withheldNames, names...)
+}
+
 // withholdLongMembers builds target again without its longest members, until it fits. It keeps the time, by which rows sort.
 func (b *RowBuilder) withholdLongMembers(id string, target *record.Record) error {
 	measureMember := func(candidate member) int {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
@@ -100,7 +101,7 @@ func (c *connector) detectInlineCheck(ctx context.Context, m *mapping) (isUnchan
 	err := runWithinLimits(ctx, func() error {
 		return c.fetchDocument(ctx, c.getSearchURL(m, multiSearchEndpoint, multiSearchParameters), &reply, m.getHeader(identityHeader), identitySearch)
 	})
-	if failure, isFailure := errors.AsType[*source.Error](err); err != nil && (!isFailure || failure.IsRetryable()) {
+	if err != nil && !isRefusal(err) {
 		return false, err
 	}
 	unchangedCount := m.countUnchangedIndexes(reply.Responses[0])
@@ -110,6 +111,12 @@ func (c *connector) detectInlineCheck(ctx context.Context, m *mapping) (isUnchan
 		c.inlineCheckSupport.Store(supportRefused)
 	}
 	return unchangedCount == len(m.indexNames), nil
+}
+
+// isRefusal reports whether err is a final answer of the cluster. A request that timed out or was canceled has no answer.
+func isRefusal(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && !failure.IsRetryable() && failure.Code != api.SourceTimeout
 }
 
 // prepareInlineCheck lets the first search use the inline check. After a failure, that search detects the support.
@@ -126,7 +133,7 @@ func (r *hitReader) searchWithInlineCheck(ctx context.Context, search object) er
 	c := r.connector
 	response, err := c.sendLines(ctx, c.getSearchURL(r.mapping, multiSearchEndpoint, multiSearchParameters),
 		r.mapping.getHeader(searchHeader), search, r.mapping.getHeader(identityHeader), identitySearch)
-	if failure, isFailure := errors.AsType[*source.Error](err); isFailure && !failure.IsRetryable() {
+	if isRefusal(err) {
 		// The account may have lost the permission for _msearch, or the search is at fault. A plain search shows which.
 		c.inlineCheckSupport.Store(supportUnknown)
 		if source.GetMonitor(ctx).AdmitRequest(ctx) != nil {

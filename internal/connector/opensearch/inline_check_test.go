@@ -3,6 +3,7 @@ package opensearch
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -88,6 +89,21 @@ func TestOpenSearchPageWithAConditionTakesOneRoundTrip(t *testing.T) {
 	totals := profilePage(t, opened, "owner:ann", 1)
 	assert.EqualValues(t, 1, totals.RoundTripCount)
 	assert.EqualValues(t, 1, totals.RequestCount)
+}
+
+func TestCanceledRequestKeepsTheInlineCheck(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, opened := openMultiSearchCluster(t)
+	_, _, err := conformance.FetchRows(ctx, opened, conformance.NewRequest(t, opened, "owner:ann"))
+	require.Error(t, err)
+	assert.EqualValues(t, 1, profilePage(t, opened, "owner:ann", 1).RequestCount)
+
+	concrete, _ := source.As[*connector](opened)
+	concrete.inlineCheckSupport.Store(supportUnknown)
+	_, err = concrete.detectInlineCheck(ctx, concrete.mapping.Load())
+	require.Error(t, err)
+	assert.EqualValues(t, supportUnknown, concrete.inlineCheckSupport.Load())
 }
 
 func TestInlineCheckDetectsAnIndexReplacedWhenTheSearchArrives(t *testing.T) {

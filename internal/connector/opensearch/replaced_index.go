@@ -111,7 +111,7 @@ func (c *connector) fetchIndexIdentities(ctx context.Context, m *mapping) (map[s
 		if err == nil && slices.ContainsFunc(m.indexNames, func(name string) bool { return indexByName[name].Settings.Index.UUID != m.uuidByIndex[name] }) {
 			return fetchIndexes("")
 		}
-		if failure, isFailure := errors.AsType[*source.Error](err); !isFailure || failure.IsRetryable() {
+		if !isRefusal(err) {
 			return indexByName, err
 		}
 	}

@@ -68,7 +68,9 @@ func (f fixture) testUnreadableIndexes(t *testing.T) {
 			assert.Equal(t, expectedIDs, conformance.ListIDs(conformance.ReadRows(t, connector, source.PageRequest{Order: order, Limit: limit})))
 		}
 	}
-	assert.EqualValues(t, 1, profilePage(t, connector, "zebra", 5).RequestCount)
+	unused := subject.OpenConnector(t)
+	profilePage(t, unused, "zebra", 5)
+	assert.EqualValues(t, 1, profilePage(t, unused, "zebra", 5).RequestCount)
 
 	// This walk starts after the row.
 	for _, route := range []conformance.Subject{subject, conformance.StartGateway(t, connector)} {
@@ -99,7 +101,7 @@ func (f fixture) testChangedReadability(t *testing.T) {
 				&subject: api.SourceChanged, new(conformance.StartGateway(t, subject.OpenConnector(t))): api.SourceReconfigured,
 			} {
 				_, err := conformance.WalkWithChange(t, *route, api.SearchRequest{Query: "*", Order: order, PageSize: new(2)}, applyChange)
-				assert.ErrorContains(t, err, string(expectedCode), "%s in the order %s", step.change, order)
+				require.ErrorContains(t, err, string(expectedCode), "%s in the order %s", step.change, order)
 				f.Send(t, http.MethodPost, "/changing-"+step.undo, "")
 			}
 		}

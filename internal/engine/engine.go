@@ -50,6 +50,8 @@ type Caller struct {
 	CanRead func(sourceName string) bool
 	// PlanObserver may be nil.
 	PlanObserver prefetch.PlanObserver
+	// Rank is the site.Request.Rank of a page.
+	Rank uint64
 	// endedSources names the sources that an export had read to their end before the caller lost their grants. They count as retired.
 	endedSources []string
 }

@@ -23,7 +23,7 @@ func newProblemWithSources(code api.ErrorCode, failures []api.SourceFailure, adv
 	failures = slices.DeleteFunc(slices.Clone(failures), isGatewayOverload)
 	if hasGatewayOverload && len(failures) == 0 {
 		problem := newOverloadedProblem()
-		problem.Detail = "a gateway has reached its memory_limit; retry with the same request"
+		problem.Detail = "a gateway has no CPU or memory for another request; retry with the same request"
 		return problem
 	}
 	var parts []string

@@ -60,7 +60,7 @@ func (w *openedWalk) openStreams(ctx context.Context, options merge.Options) (*p
 	}
 	prefetcher := prefetch.New(ctx, prefetch.Options{
 		Limiter: w.engine.limiter, CallerID: w.caller.ID, SourceCount: len(w.sources), OpenSource: w.openSource, SourceNames: w.sourceNames,
-		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0, PlanObserver: w.caller.PlanObserver,
+		AllowIncomplete: options.AllowIncomplete, IsExport: options.ReadAhead > 0, PlanObserver: w.caller.PlanObserver, Rank: w.caller.Rank,
 	})
 	return prefetcher, &profiledReader{BatchReader: prefetcher, recorder: profile.GetPage(ctx), sources: w.token.Plan.Sources}
 }

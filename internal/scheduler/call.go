@@ -46,6 +46,8 @@ type Call struct {
 	IsLocal bool
 	// IsLastAttempt forbids retries and hedges, because the read is one attempt of another node's read.
 	IsLastAttempt bool
+	// IsSheddable makes the refusal of a saturated gateway final, because the read belongs to a page that its client can repeat.
+	IsSheddable bool
 	// IsContinuation asks for the permit of a further request of an attempt in flight, which needs only the request rate.
 	IsContinuation bool
 	// IsExtraSlot asks for a further slot of max_concurrency for an attempt in flight, and for none of the request rate.

@@ -192,8 +192,9 @@ func (q *quota) computePause(now time.Time) time.Duration {
 	return min(firstPause+now.Sub(q.firstRefusalTime), probeInterval)
 }
 
+// asksForPause is false for a saturated gateway. It takes the requests for which it has CPU, and would be idle during a pause.
 func asksForPause(failure *source.Error) bool {
-	return failure.RetryAfter > 0 || failure.Code == api.SourceRateLimited
+	return failure.RetryAfter > 0 || failure.Code == api.SourceRateLimited && !failure.IsGatewaySaturation()
 }
 
 // computeDecay returns the weight in quota.acceptedRate of a request of that age.

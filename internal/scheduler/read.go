@@ -141,6 +141,13 @@ func (r *read) planRetry(err error) (time.Duration, bool) {
 	if !isTransient || r.call.IsLastAttempt {
 		return 0, false
 	}
+	if failure.IsGatewaySaturation() {
+		r.retryCount++
+		if r.call.IsSheddable || r.retryCount > maxRetryCount {
+			return 0, false
+		}
+		return firstPause<<(r.retryCount-1) + rand.N(firstPause), true
+	}
 	// Bulk work finds a quota by exceeding it, and one failed read would waste all the others of its page.
 	deliveryCount := r.policy.breaker.getReplyLog().deliveryCount
 	isOverQuota := asksForPause(failure) && failure.RetryAfter < r.policy.timeout && deliveryCount > r.deliveryCount

@@ -48,6 +48,14 @@ const GatewayOverloadDetail = "the requests in flight use all of memory_limit"
 // GatewaySaturationDetail is the same for a request for which it has no CPU.
 const GatewaySaturationDetail = "the gateway's CPU is saturated"
 
+// CostlySourceDetail replaces it if the gateway refuses the requests for one source before others.
+const CostlySourceDetail = "a source of the request takes much CPU time, and " + GatewaySaturationDetail
+
+// IsGatewaySaturation reports whether a gateway had no CPU for the request that failed with e.
+func (e *Error) IsGatewaySaturation() bool {
+	return e.Code == api.SourceRateLimited && strings.HasSuffix(e.Detail, GatewaySaturationDetail)
+}
+
 // IsGatewayOverload reports whether a failure with this code and detail says nothing about the source behind a gateway.
 func IsGatewayOverload(code api.SourceCode, detail string) bool {
 	return code == api.SourceRateLimited && (strings.HasSuffix(detail, GatewayOverloadDetail) || strings.HasSuffix(detail, GatewaySaturationDetail))

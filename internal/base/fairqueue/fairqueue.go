@@ -8,7 +8,7 @@ import (
 )
 
 // Queue serves callers round-robin, and the values of one caller by rank and then in order of arrival. The zero value is
-// empty. It is not safe for concurrent use. Every operation but Insert and IterateCallers is O(1).
+// empty. It is not safe for concurrent use. Every operation but Insert and the iterations is O(1).
 type Queue[T any] struct {
 	// rotation holds a *callerQueue for each caller that has an entry, the next to be served first.
 	rotation list.List
@@ -85,6 +85,16 @@ func (q *Queue[T]) IterateCallers() iter.Seq2[T, T] {
 			if !yield(entries.Front().Value.(*Entry[T]).value, entries.Back().Value.(*Entry[T]).value) {
 				return
 			}
+		}
+	}
+}
+
+// IterateLater yields the values of the entry's caller that follow it. The entry is in its queue, which must not change during the iteration.
+func (e *Entry[T]) IterateLater() iter.Seq[T] {
+	return func(yield func(T) bool) {
+		element := e.element.Next()
+		for element != nil && yield(element.Value.(*Entry[T]).value) {
+			element = element.Next()
 		}
 	}
 }

@@ -61,7 +61,8 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	}
 	gateway.closeClient = sync.OnceFunc(gateway.client.release)
 	gateway.member = site.Member{
-		Client: gateway.client, SourceName: sourceName, Overlay: buildOverlay(settings), Timeout: environment.Timeout,
+		Client: gateway.client, Throttle: &gateway.client.throttle,
+		SourceName: sourceName, Overlay: buildOverlay(settings), Timeout: environment.Timeout,
 	}
 	if o.Upstream != nil {
 		gateway.description = *o.Upstream

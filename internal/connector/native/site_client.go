@@ -171,7 +171,7 @@ func newSiteCall(request *site.Request) *siteCall {
 func (c *siteClient) openReply(ctx context.Context, request *site.Request) (*siteReply, error) {
 	request.AcceptsCompression = c.acceptsCompression
 	call := newSiteCall(request)
-	scheduled := scheduler.Call{AllowIncomplete: request.AllowIncomplete, HasTimedOut: true, ExpectedBytes: 1}
+	scheduled := scheduler.Call{AllowIncomplete: request.AllowIncomplete, HasTimedOut: true, ExpectedBytes: 1, IsSheddable: request.Rank > 0}
 	for index := range request.Streams {
 		scheduled.HasTimedOut = scheduled.HasTimedOut && request.Streams[index].HasTimedOut
 	}

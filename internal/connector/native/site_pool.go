@@ -45,6 +45,7 @@ type siteClient struct {
 	policy             *scheduler.Policy
 	acceptsCompression bool
 	link               *stripe.Link
+	throttle           site.Throttle
 	// headerDurations holds the times to the headers of replies. It is empty with one replica.
 	headerDurations latency.Estimator
 	// probeContext ends when the client is released.

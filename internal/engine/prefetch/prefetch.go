@@ -38,6 +38,8 @@ type Options struct {
 	Limiter     *limiter.Limiter
 	CallerID    string
 	SourceCount int
+	// Rank is that of site.Options. An export has none.
+	Rank uint64
 	// SourceNames names the sources of the walk.
 	SourceNames []string
 	// OpenSource describes a source that has a demand. Its error is the source's failure.
@@ -89,9 +91,9 @@ type Prefetcher struct {
 // New returns a Prefetcher whose requests end with ctx or with Stop.
 func New(ctx context.Context, options Options) *Prefetcher {
 	ctx, cancel := context.WithCancel(ctx)
-	siteOptions := site.Options{CallerID: options.CallerID, AllowIncomplete: options.AllowIncomplete}
+	siteOptions := site.Options{CallerID: options.CallerID, Rank: options.Rank, AllowIncomplete: options.AllowIncomplete}
 	if options.IsExport {
-		siteOptions.Linger = exportLinger
+		siteOptions.Linger, siteOptions.Rank = exportLinger, 0
 	}
 	created := &Prefetcher{
 		options: options, ctx: ctx, cancel: cancel, dispatcher: site.NewDispatcher(ctx, siteOptions),

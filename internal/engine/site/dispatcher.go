@@ -16,6 +16,8 @@ const SharedLinger = 20 * time.Millisecond
 type Options struct {
 	CallerID        string
 	AllowIncomplete bool
+	// Rank is the Request.Rank of the first flush. The later ones have zero, since a refusal would waste the first.
+	Rank uint64
 	// Linger, if positive, makes the dispatcher flush by itself, that long after a demand. It suits readers that advance
 	// independently of each other, and whose throughput matters more than one round trip.
 	Linger time.Duration
@@ -29,7 +31,8 @@ type Dispatcher struct {
 	mutex   sync.Mutex
 	pending []*Reader
 	// polled lists the readers with a Waker.
-	polled []*Reader
+	polled     []*Reader
+	hasFlushed bool
 }
 
 // NewDispatcher returns a Dispatcher whose requests end with ctx.
@@ -89,10 +92,19 @@ func (d *Dispatcher) Flush() {
 	d.pending = nil
 	// A site does not learn who searches it.
 	template := Request{CallerHash: xxh3.HashString(d.options.CallerID), AllowIncomplete: d.options.AllowIncomplete}
+	if !d.hasFlushed {
+		template.Rank, d.hasFlushed = d.options.Rank, true
+	}
+	isAllowedByAll := true
 	for _, siteReaders := range readersByClient {
 		template.PageLatency = max(template.PageLatency, estimateLatency(siteReaders))
+		isAllowedByAll = isAllowedByAll && siteReaders[0].member.Throttle.allowsRank(template.Rank)
 	}
 	for _, siteReaders := range readersByClient {
+		if !isAllowedByAll && (!template.AllowIncomplete || !siteReaders[0].member.Throttle.allowsRank(template.Rank)) {
+			go refuseReaders(siteReaders)
+			continue
+		}
 		template.Latency = estimateLatency(siteReaders)
 		for readers := range slices.Chunk(siteReaders, MaxStreamCount) {
 			go serveReaders(d.ctx, template, readers)

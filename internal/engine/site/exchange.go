@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -65,6 +66,9 @@ func serveReaders(ctx context.Context, template Request, readers []*Reader) {
 			x.streams = append(x.streams, openStream{reader: reader, span: reader.options.Profile.StartRequest()})
 		}
 		err := x.execute(ctx, readers[0].member)
+		if failure, isFailure := errors.AsType[*source.Error](err); isFailure && isRefusalByRank(failure) {
+			readers[0].member.Throttle.recordRefusal(template.Rank)
+		}
 		for index := range x.streams {
 			x.finishStream(ctx, index, err)
 		}
@@ -72,6 +76,17 @@ func serveReaders(ctx context.Context, template Request, readers []*Reader) {
 			delay := overloadDelay << retryCount
 			_ = sleep.For(ctx, delay/2+rand.N(delay)) // The next request reports the end of ctx.
 		}
+	}
+}
+
+func isRefusalByRank(failure *source.Error) bool {
+	return failure.IsGatewaySaturation() && !strings.HasSuffix(failure.Detail, source.CostlySourceDetail)
+}
+
+// refuseReaders fails the demands of readers as a saturated gateway would.
+func refuseReaders(readers []*Reader) {
+	for _, reader := range readers {
+		reader.finishRequest(source.Errorf(api.SourceRateLimited, "gateway: "+source.GatewaySaturationDetail))
 	}
 }
 
@@ -162,8 +177,12 @@ func (x *exchange) finishStream(ctx context.Context, index int, err error) {
 	reader.finishRequest(err)
 }
 
-// isRetryable is false for the refusal of a whole request, which the Client has already repeated.
+// isRetryable is false for the refusal of a whole request, which the Client has already repeated, and for a page that a gateway behind
+// this one has shed.
 func (x *exchange) isRetryable(failure *source.Error) bool {
+	if x.request.Rank > 0 && failure.IsGatewaySaturation() {
+		return false
+	}
 	return failure.Transient || x.isAnswered && source.IsGatewayOverload(failure.Code, failure.Detail)
 }
 

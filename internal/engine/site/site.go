@@ -37,6 +37,8 @@ type Client interface {
 type Member struct {
 	// Client is equal for the sources that share a request.
 	Client Client
+	// Throttle belongs to Client. It may be nil.
+	Throttle *Throttle
 	// SourceName is the name in the gateway's configuration.
 	SourceName string
 	// Overlay is nil if the node's entry adds no field.
@@ -56,6 +58,9 @@ type Request struct {
 	// CallerHash stands for the user in the queues of the sources.
 	CallerHash      uint64
 	AllowIncomplete bool
+	// Rank is equal at all sites of a page. A saturated gateway refuses the highest first, and the node does not repeat the request unless
+	// Rank is zero.
+	Rank uint64
 	// Timeout, if positive, bounds the silence of a source, as the gateway's own source_timeout does.
 	Timeout time.Duration
 	// PageLatency is the usual time to the slowest site that the flush asks, and Latency that to this one. Either is zero if unknown.

@@ -51,12 +51,16 @@ type Gate struct {
 	// startProbe makes another goroutine call recordSample until that returns false.
 	startProbe func()
 	delaySlots *semaphore.Weighted
+	// shedWait is that constant, or siteShedWait.
+	shedWait time.Duration
 
 	mutex           sync.Mutex
 	controller      controller
 	queue           queue
 	isProbing       bool
 	lastRequestTime time.Time
+	// allSources has the sum of the usages of each SourceLoad.
+	allSources account
 
 	handshakeLimiters *simplelru.LRU[string, *rate.Limiter]
 
@@ -77,8 +81,17 @@ func New(registerer prometheus.Registerer) (*Gate, error) {
 	return g, nil
 }
 
+// NewForGateway is New for a process that calls AdmitSiteRequest.
+func NewForGateway(registerer prometheus.Registerer) (*Gate, error) {
+	g, err := New(registerer)
+	if err == nil {
+		g.shedWait = siteShedWait
+	}
+	return g, err
+}
+
 func newGate(registerer prometheus.Registerer) *Gate {
-	g := &Gate{queue: newQueue(), delaySlots: semaphore.NewWeighted(maxDelayedCount)}
+	g := &Gate{queue: newQueue(), shedWait: shedWait, delaySlots: semaphore.NewWeighted(maxDelayedCount)}
 	g.handshakeLimiters, _ = simplelru.NewLRU[string, *rate.Limiter](maxAddressCount, nil) // It fails only for a size below 1.
 	g.registerMetrics(registerer)
 	return g
@@ -86,7 +99,7 @@ func newGate(registerer prometheus.Registerer) *Gate {
 
 // Admit returns nil when a request of callerID may start. Otherwise the error is ErrOverloaded or that of ctx.
 func (g *Gate) Admit(ctx context.Context, callerID string) error {
-	err := g.waitForDecision(ctx, callerID)
+	err := g.waitForDecision(ctx, callerID, &waiter{})
 	if errors.Is(err, ErrOverloaded) && g.delaySlots.TryAcquire(1) {
 		defer g.delaySlots.Release(1)
 		time.Sleep(refusalDelay)
@@ -94,10 +107,9 @@ func (g *Gate) Admit(ctx context.Context, callerID string) error {
 	return err
 }
 
-func (g *Gate) waitForDecision(ctx context.Context, callerID string) error {
-	pending, err := g.enqueue(callerID)
-	if pending == nil {
-		return err
+func (g *Gate) waitForDecision(ctx context.Context, callerID string, pending *waiter) error {
+	if isWaiting := g.enqueue(callerID, pending); !isWaiting {
+		return pending.err
 	}
 	select {
 	case <-pending.done:
@@ -110,8 +122,8 @@ func (g *Gate) waitForDecision(ctx context.Context, callerID string) error {
 	}
 }
 
-// enqueue returns a nil waiter if the request is admitted or refused at once.
-func (g *Gate) enqueue(callerID string) (*waiter, error) {
+// enqueue returns false if the request is admitted or refused at once.
+func (g *Gate) enqueue(callerID string, pending *waiter) (isWaiting bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
@@ -122,13 +134,12 @@ func (g *Gate) enqueue(callerID string) (*waiter, error) {
 	}
 	g.lastRequestTime = now
 	g.requestCount++
-	pending := g.queue.push(callerID, now)
+	g.queue.push(callerID, pending, now)
 	g.dispatch(now)
-	if pending.isFinished {
-		return nil, pending.err
+	if !pending.isFinished {
+		pending.done = make(chan struct{})
 	}
-	pending.done = make(chan struct{})
-	return pending, nil
+	return !pending.isFinished
 }
 
 // RecordCost reports the CPU time of a request that has ended. The next requests of callerID are charged about as much.
@@ -181,7 +192,7 @@ func (g *Gate) dispatch(now time.Time) {
 		g.controller.charge(g.queue.admitNext(now))
 	}
 	g.updateShedding(now)
-	for g.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > g.controller.rate*shedWait.Seconds() {
+	for g.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > g.controller.rate*g.shedWait.Seconds() {
 		g.queue.remove(g.queue.selectWaiterToRefuse(now), ErrOverloaded)
 		g.refusalCount++
 		g.metrics.refusals.Inc()

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -27,6 +28,7 @@ type account struct {
 	usage      float64
 	usageTime  time.Time
 	queuedCost time.Duration
+	hasRanks   bool
 }
 
 func (a *account) getUsage(now time.Time) float64 {
@@ -43,8 +45,10 @@ func (a *account) recordCost(cost time.Duration) {
 }
 
 type waiter struct {
-	account     *account
+	account *account
+	// cost is estimated from the caller's last requests unless it is set. rank is that of DrawRank, or zero.
 	cost        time.Duration
+	rank        uint64
 	arrivalTime time.Time
 	entry       *fairqueue.Entry[*waiter]
 	// done is nil until a goroutine waits. It is closed once isFinished and err are set.
@@ -89,13 +93,13 @@ func (q *queue) estimateCost(owner *account) time.Duration {
 	return owner.estimatedCost
 }
 
-func (q *queue) push(callerID string, now time.Time) *waiter {
+func (q *queue) push(callerID string, pending *waiter, now time.Time) {
 	owner := q.getAccount(callerID, now)
-	pending := &waiter{account: owner, cost: q.estimateCost(owner), arrivalTime: now}
+	pending.account, pending.cost, pending.arrivalTime = owner, cmp.Or(pending.cost, q.estimateCost(owner)), now
 	pending.entry = q.waiters.Push(callerID, pending)
 	q.cost += pending.cost
 	owner.queuedCost += pending.cost
-	return pending
+	owner.hasRanks = owner.hasRanks || pending.rank > 0
 }
 
 // remove ends the wait of pending with err, unless it has ended.
@@ -125,13 +129,20 @@ func (q *queue) admitNext(now time.Time) time.Duration {
 	return selected.cost
 }
 
-// selectWaiterToRefuse returns the oldest waiter of the caller that uses and asks for the most. Refusing the newest
-// would make every admitted request wait for the whole queue. The queue is not empty.
+// selectWaiterToRefuse returns a waiter of the caller that uses and asks for the most: that of the highest rank, and then the oldest.
+// Refusing the newest would make every admitted request wait for the whole queue. The queue is not empty.
 func (q *queue) selectWaiterToRefuse(now time.Time) (selected *waiter) {
 	maxDemand := math.Inf(-1)
 	for oldest := range q.waiters.IterateCallers() {
 		if demand := oldest.account.getUsage(now) + oldest.account.queuedCost.Seconds(); demand > maxDemand {
 			selected, maxDemand = oldest, demand
+		}
+	}
+	if selected.account.hasRanks {
+		for later := range selected.entry.IterateLater() {
+			if later.rank > selected.rank {
+				selected = later
+			}
 		}
 	}
 	return selected

@@ -72,6 +72,8 @@ func (g *Gateway) classifyError(err error) *source.Error {
 			"raise source_timeout from %v", g.current.Load().settings.SourceTimeout)
 	case errors.Is(err, limiter.ErrOverloaded):
 		return source.Errorf(api.SourceRateLimited, source.GatewayOverloadDetail)
+	case errors.Is(err, admission.ErrCostlySource):
+		return source.Errorf(api.SourceRateLimited, source.CostlySourceDetail)
 	case errors.Is(err, admission.ErrOverloaded):
 		return source.Errorf(api.SourceRateLimited, source.GatewaySaturationDetail)
 	}

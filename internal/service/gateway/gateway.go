@@ -113,7 +113,7 @@ func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileS
 		g.logger.Warn(warning)
 	}
 	daemon.TuneGarbageCollector(int64(first.settings.MemoryLimit))
-	if g.gate, err = admission.New(g.registry); err != nil {
+	if g.gate, err = admission.NewForGateway(g.registry); err != nil {
 		return err
 	}
 	stopDebugServer, err := daemon.StartDebugServer(first.settings.DebugListen, g.logger)

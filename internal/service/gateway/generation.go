@@ -63,6 +63,7 @@ func (g *Gateway) openUpstream(
 	entry *config.Source, environment source.Environment, previous *upstream, files daemon.FileSet,
 ) (*upstream, error) {
 	opened := &upstream{name: entry.Name, settingsDigest: entry.ComputeDigest(), environment: environment, files: daemon.FileSet{}}
+	opened.pageLoad.SourceName, opened.bulkLoad.SourceName = entry.Name, entry.Name
 	entry.BeforeFileRead = func(path string) { opened.files.Add(path) }
 	connector, err := g.open(entry, environment)
 	entry.BeforeFileRead = nil

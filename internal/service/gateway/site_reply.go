@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -14,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
-	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -59,10 +59,6 @@ func (g *Gateway) serveSite(writer http.ResponseWriter, httpRequest *http.Reques
 
 // replyToSite writes a reply, or returns an error before it has written anything.
 func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Request, current *generation) error {
-	host, err := g.waitForProcessor(httpRequest)
-	if err != nil {
-		return err
-	}
 	releaseBody, err := g.bodyBudget.reserveBody(httpRequest)
 	if err != nil {
 		return err
@@ -76,7 +72,11 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	if err != nil {
 		return api.NewProblem(api.CodeInvalidRequest, "%v", err)
 	}
+	if err := g.admitSiteRequest(httpRequest.Context(), request, current); err != nil {
+		return err
+	}
 	g.metrics.siteRequests.Inc()
+	host, _, _ := net.SplitHostPort(httpRequest.RemoteAddr)
 	callerID := host + " " + strconv.FormatUint(request.CallerHash, 36)
 	class, overheadBytes, rowBytes := estimateLease(request)
 	lease, err := g.limiter.Admit(httpRequest.Context(), callerID, class, overheadBytes+rowBytes)
@@ -93,19 +93,8 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	writer.Header().Set("Content-Type", native.SiteMediaType)
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
 	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))
-	if g.gate != nil {
-		g.gate.RecordCost(host, reply.estimateCost())
-	}
+	reply.recordCosts()
 	return nil
-}
-
-// estimateCost returns the CPU time of a reply that has ended.
-func (r *siteReply) estimateCost() time.Duration {
-	replyCount, rowCount := 0, int64(0)
-	for index := range r.streams {
-		replyCount, rowCount = replyCount+r.streams[index].replyCount, rowCount+r.streams[index].sent.RowCount
-	}
-	return admission.EstimateCost(replyCount, rowCount)
 }
 
 // estimateLease returns the class of request, and its memory without and for its first rows.
@@ -125,7 +114,9 @@ func estimateLease(request *site.Request) (class limiter.Class, overheadBytes, r
 func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	settings, request := r.generation.settings, r.request
 	r.maxScanRequests = settings.MaxScanRequests
-	r.relay = site.NewDispatcher(r.ctx, site.Options{CallerID: callerID, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger})
+	r.relay = site.NewDispatcher(r.ctx, site.Options{
+		CallerID: callerID, Rank: request.Rank, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger,
+	})
 	r.streams = make([]siteStream, len(request.Streams))
 	for index := range r.streams {
 		asked, current := &request.Streams[index], &r.streams[index]

@@ -8,6 +8,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
 	"github.com/fedsearch/fedsearch/internal/service/fleet"
 	"github.com/fedsearch/fedsearch/internal/service/health"
@@ -30,6 +31,8 @@ type upstream struct {
 	metrics      *sourceMetrics
 	watcher      *health.Watcher
 	poller       *health.Poller
+	// pageLoad is that of the streams of scheduler.ClassPage, and bulkLoad that of the others.
+	pageLoad, bulkLoad admission.SourceLoad
 	// hasSharedLimits is false if each replica reads the source as if it were alone. fleetSource is nil then, and without peers.
 	hasSharedLimits bool
 	fleetSource     *fleet.Source

@@ -14,6 +14,7 @@ import (
 // Gate is the part of *admission.Gate that the handlers call.
 type Gate interface {
 	Admit(ctx context.Context, callerID string) error
+	DrawRank(callerID string) uint64
 	ChargePlan(callerID string, cost time.Duration)
 	RecordCost(callerID string, cost time.Duration)
 	PauseStream(ctx context.Context)
@@ -48,6 +49,7 @@ func (x *exchange) serveAdmitted() error {
 	if err != nil {
 		return err
 	}
+	x.rank = gate.DrawRank(x.identity.ID)
 	err = x.route.handle(x)
 	if x.profile != nil {
 		gate.RecordCost(x.identity.ID, admission.EstimateCost(x.sourceRequestCount, countRowsRead(x.profile)))

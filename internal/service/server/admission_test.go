@@ -22,6 +22,7 @@ type fakeGate struct {
 
 func (g *fakeGate) Admit(context.Context, string) error     { return g.err }
 func (g *fakeGate) RecordCost(_ string, cost time.Duration) { g.costs = append(g.costs, cost) }
+func (*fakeGate) DrawRank(string) uint64                    { return 1 }
 func (*fakeGate) ChargePlan(string, time.Duration)          {}
 func (g *fakeGate) PauseStream(context.Context)             { g.pauseCount++ }
 

@@ -50,6 +50,8 @@ type exchange struct {
 	rowCount           int
 	sourceRequestCount int
 	hasChargedPlan     bool
+	// rank is that of engine.Caller.
+	rank uint64
 	// profile is nil until a search has returned.
 	profile *api.Profile
 }
@@ -88,7 +90,7 @@ func (x *exchange) authenticate() error {
 }
 
 func (x *exchange) getCaller() engine.Caller {
-	return engine.Caller{ID: x.identity.ID, CanRead: x.identity.CanRead, PlanObserver: x}
+	return engine.Caller{ID: x.identity.ID, CanRead: x.identity.CanRead, PlanObserver: x, Rank: x.rank}
 }
 
 func newRetryableProblem(detail string) *api.Problem {

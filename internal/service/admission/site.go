@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// A page fails if any of its sites refuses it, so gateways that refused at random would each work for pages that another refuses. The
+// node therefore draws one rank for a page, and every gateway refuses the highest ranks first.
+
+const (
+	// siteShedWait replaces shedWait at a gateway. The longer its queue, the less the refused ranks vary by chance.
+	siteShedWait = 100 * time.Millisecond
+	// sharedCallerID is the caller of the site requests without a costly source. A network address cannot equal it.
+	sharedCallerID = "/"
+	// A source is costly if it has taken more than this share of the recent CPU time.
+	costlySourceShare = 1.0 / 3
+)
+
+// ErrCostlySource is the ErrOverloaded of a site request with a costly source. It says nothing about other requests of the same rank.
+var ErrCostlySource = fmt.Errorf("a source of the request is costly: %w", ErrOverloaded)
+
+// SourceLoad is the CPU time that one class of the streams of one source takes at a gateway. The mutex of the Gate guards it.
+type SourceLoad struct {
+	SourceName string
+	account
+}
+
+// StreamCost is the CPU time of a stream that has ended.
+type StreamCost struct {
+	Load *SourceLoad
+	Cost time.Duration
+}
+
+// DrawRank returns the positive rank of an admitted page of callerID. It is uniform up to the caller's usage in microseconds, so the
+// ranks below any bound give each heavy caller the same CPU time, and a light one all that it asks for.
+func (g *Gate) DrawRank(callerID string) uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	return 1 + uint64(rand.Float64()*g.queue.getAccount(callerID, now).getUsage(now)*1e6)
+}
+
+// AdmitSiteRequest is Admit for a request with a stream for each of loads. The requests for a costly source count as a caller of their
+// own, so they get no more CPU time than all others together. A refusal is not delayed, because a node does not repeat it at once.
+func (g *Gate) AdmitSiteRequest(ctx context.Context, rank uint64, loads []*SourceLoad) error {
+	callerID, cost := g.classifySiteRequest(loads)
+	err := g.waitForDecision(ctx, callerID, &waiter{cost: cost, rank: rank})
+	if err == ErrOverloaded && callerID != sharedCallerID { //nolint:errorlint // waitForDecision does not wrap it.
+		return ErrCostlySource
+	}
+	return err
+}
+
+func (g *Gate) classifySiteRequest(loads []*SourceLoad) (callerID string, cost time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	cost, maxUsage := requestCost, costlySourceShare*g.allSources.getUsage(now)
+	costlyName := ""
+	for _, load := range loads {
+		cost += max(load.estimatedCost, sourceRequestCost)
+		if usage := load.getUsage(now); usage > maxUsage {
+			costlyName, maxUsage = load.SourceName, usage
+		}
+	}
+	return sharedCallerID + costlyName, min(cost, maxCost)
+}
+
+// RecordStreamCosts reports the streams of a site request that has ended.
+func (g *Gate) RecordStreamCosts(costs []StreamCost) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	for _, ended := range costs {
+		ended.Load.recordCost(ended.Cost)
+		ended.Load.usage = ended.Load.getUsage(now) + ended.Cost.Seconds()
+		g.allSources.usage = g.allSources.getUsage(now) + ended.Cost.Seconds()
+	}
+}

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// After a refusal, the ranks up to refusedRankMargin times its own are still sent. The gateway then has an excess to choose from,
-	// and stays busy.
-	refusedRankMargin = 1.2
+	// A refusal moves the bound by refusalWeight toward refusedRankMargin times its rank. The refused ranks lie between the gateway's
+	// bound and this one, so about a fifth more is sent than the gateway takes, and it stays busy.
+	refusalWeight, refusedRankMargin = 0.25, 1.1
 	// That bound doubles in each rankDoublingTime, and ends after throttleLifetime without a refusal.
 	rankDoublingTime, throttleLifetime = 1500 * time.Millisecond, 2 * time.Second
 )
@@ -40,7 +40,11 @@ func (t *Throttle) recordRefusal(rank uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	t.maxRank, t.refusalTime = min(t.getMaxRank(now), refusedRankMargin*float64(rank)), now
+	maxRank := refusedRankMargin * float64(rank)
+	if current := t.getMaxRank(now); !math.IsInf(current, 1) {
+		maxRank = current + refusalWeight*(maxRank-current)
+	}
+	t.maxRank, t.refusalTime = maxRank, now
 }
 
 func (t *Throttle) getMaxRank(now time.Time) float64 {

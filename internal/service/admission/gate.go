@@ -45,14 +45,19 @@ const (
 // ErrOverloaded means that the node has no CPU for a request.
 var ErrOverloaded = errors.New("the node's CPU is saturated")
 
+// shedLimits holds the values of the constants with these names, which differ at a gateway.
+type shedLimits struct {
+	shedWait, shedInterval time.Duration
+	shedEndDivisor         int
+}
+
 // Gate is safe for concurrent use.
 type Gate struct {
 	metrics metrics
 	// startProbe makes another goroutine call recordSample until that returns false.
 	startProbe func()
 	delaySlots *semaphore.Weighted
-	// shedWait is that constant, or siteShedWait.
-	shedWait time.Duration
+	limits     shedLimits
 
 	mutex           sync.Mutex
 	controller      controller
@@ -85,13 +90,13 @@ func New(registerer prometheus.Registerer) (*Gate, error) {
 func NewForGateway(registerer prometheus.Registerer) (*Gate, error) {
 	g, err := New(registerer)
 	if err == nil {
-		g.shedWait = siteShedWait
+		g.limits = siteLimits
 	}
 	return g, err
 }
 
 func newGate(registerer prometheus.Registerer) *Gate {
-	g := &Gate{queue: newQueue(), shedWait: shedWait, delaySlots: semaphore.NewWeighted(maxDelayedCount)}
+	g := &Gate{queue: newQueue(), limits: shedLimits{shedWait, shedInterval, shedEndDivisor}, delaySlots: semaphore.NewWeighted(maxDelayedCount)}
 	g.handshakeLimiters, _ = simplelru.NewLRU[string, *rate.Limiter](maxAddressCount, nil) // It fails only for a size below 1.
 	g.registerMetrics(registerer)
 	return g
@@ -192,7 +197,7 @@ func (g *Gate) dispatch(now time.Time) {
 		g.controller.charge(g.queue.admitNext(now))
 	}
 	g.updateShedding(now)
-	for g.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > g.controller.rate*g.shedWait.Seconds() {
+	for g.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > g.controller.rate*g.limits.shedWait.Seconds() {
 		g.queue.remove(g.queue.selectWaiterToRefuse(now), ErrOverloaded)
 		g.refusalCount++
 		g.metrics.refusals.Inc()
@@ -204,8 +209,8 @@ func (g *Gate) updateShedding(now time.Time) {
 	case !g.isShedding:
 		g.isShedding = waiterCount > maxWaiterCount ||
 			waiterCount > minShedCount && now.Sub(g.queue.getOldestTime()) > maxBurstWait
-	case now.Sub(g.shedStartTime) >= shedInterval:
-		g.isShedding = g.refusalCount*shedEndDivisor > g.requestCount
+	case now.Sub(g.shedStartTime) >= g.limits.shedInterval:
+		g.isShedding = g.refusalCount*g.limits.shedEndDivisor > g.requestCount
 	default:
 		return
 	}

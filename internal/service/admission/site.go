@@ -10,9 +10,11 @@ import (
 // A page fails if any of its sites refuses it, so gateways that refused at random would each work for pages that another refuses. The
 // node therefore draws one rank for a page, and every gateway refuses the highest ranks first.
 
+// siteLimits apply at a gateway. The longer its queue, the less the refused ranks vary by chance. It sheds until hardly any request is
+// refused, because the nodes hold back most of the excess.
+var siteLimits = shedLimits{shedWait: 100 * time.Millisecond, shedInterval: 2 * time.Second, shedEndDivisor: 256}
+
 const (
-	// siteShedWait replaces shedWait at a gateway. The longer its queue, the less the refused ranks vary by chance.
-	siteShedWait = 100 * time.Millisecond
 	// sharedCallerID is the caller of the site requests without a costly source. A network address cannot equal it.
 	sharedCallerID = "/"
 	// A source is costly if it has taken more than this share of the recent CPU time.

@@ -43,3 +43,14 @@ func TestWaitForGatewayMemoryIsNotSilence(t *testing.T) {
 		assert.Empty(t, execute(t, newPolicy(config.Source{Hedging: config.HedgingOff}, 1), Call{}, gateway).code)
 	})
 }
+
+func TestSaturatedGatewayPausesNoOtherReadAndIsNotAskedAgainForAPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refusal := reply{err: source.Errorf(api.SourceRateLimited, "gateway: "+source.GatewaySaturationDetail)}
+		p, startTime := newPolicy(config.Source{Hedging: config.HedgingOff}, 1), time.Now()
+		assert.Equal(t, api.SourceRateLimited, execute(t, p, Call{IsSheddable: true}, newFakeSource(refusal, reply{})).code)
+		assert.Empty(t, execute(t, p, Call{IsSheddable: true}, newFakeSource(reply{})).code)
+		assert.Zero(t, time.Since(startTime))
+		assert.Empty(t, execute(t, p, Call{}, newFakeSource(refusal, refusal, refusal, reply{})).code)
+	})
+}

@@ -1,0 +1,91 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// sheddingSite refuses the ranks above maxRank with detail, and ends each stream of any other request.
+type sheddingSite struct {
+	maxRank      uint64
+	detail       string
+	throttle     Throttle
+	requestCount atomic.Int64
+}
+
+func (s *sheddingSite) Execute(_ context.Context, request *Request, yield func(*Frame) error) error {
+	if s.requestCount.Add(1); request.Rank > s.maxRank {
+		return source.Errorf(api.SourceRateLimited, "gateway: %s", s.detail)
+	}
+	return yield(&Frame{Batch: &iterator.Batch{IsLast: true}, End: &StreamEnd{}})
+}
+
+// listRefusals reads one stream of each of sites in one flush, and reports which were refused.
+func listRefusals(t *testing.T, options Options, sites ...*sheddingSite) (areRefused []bool) {
+	dispatcher, demand := NewDispatcher(t.Context(), options), iterator.Demand{MinRowCount: 1}
+	var readers []*Reader
+	for _, each := range sites {
+		reader := dispatcher.newMemberReader(&Member{Client: each, Throttle: &each.throttle}, ReaderOptions{Definition: &stream.Definition{}, Account: pageAccount{}})
+		reader.Prepare(demand, scheduler.ClassPage)
+		readers = append(readers, reader)
+	}
+	dispatcher.Flush()
+	for _, reader := range readers {
+		_, err := reader.Next(t.Context(), demand)
+		failure, isFailure := errors.AsType[*source.Error](err)
+		assert.True(t, err == nil || isFailure && failure.IsGatewaySaturation(), "%v", err)
+		areRefused = append(areRefused, isFailure)
+	}
+	return areRefused
+}
+
+func TestPageThatOneSiteWouldRefuseCostsNoSiteARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idle, saturated := &sheddingSite{maxRank: 1000}, &sheddingSite{maxRank: 100, detail: source.GatewaySaturationDetail}
+		assert.Equal(t, []bool{false, true}, listRefusals(t, Options{Rank: 200}, idle, saturated))
+		assert.Equal(t, []bool{true, true}, listRefusals(t, Options{Rank: 300}, idle, saturated))
+		assert.Equal(t, []int64{1, 1}, []int64{idle.requestCount.Load(), saturated.requestCount.Load()})
+
+		assert.Equal(t, []bool{false}, listRefusals(t, Options{Rank: 300}, idle))
+		assert.Equal(t, []bool{false, false}, listRefusals(t, Options{Rank: 50}, idle, saturated))
+		assert.Equal(t, []bool{false, true}, listRefusals(t, Options{Rank: 300, AllowIncomplete: true}, idle, saturated))
+
+		saturated.maxRank = 1000
+		time.Sleep(throttleLifetime)
+		assert.Equal(t, []bool{false, false}, listRefusals(t, Options{Rank: 1000}, idle, saturated))
+	})
+}
+
+func TestRefusalForACostlySourceThrottlesNoOtherPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		saturated := &sheddingSite{maxRank: 100, detail: source.CostlySourceDetail}
+		assert.Equal(t, []bool{true}, listRefusals(t, Options{Rank: 200}, saturated))
+		saturated.maxRank = 1000
+		assert.Equal(t, []bool{false}, listRefusals(t, Options{Rank: 1000}, saturated))
+	})
+}
+
+func TestThrottleFollowsTheMeanOfTheRefusedRanksAndNotTheLeast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle Throttle
+		for _, rank := range []uint64{1000, 1000, 10, 1000} {
+			throttle.recordRefusal(rank)
+		}
+		assert.True(t, throttle.allowsRank(800))
+		assert.False(t, throttle.allowsRank(1200))
+		time.Sleep(rankDoublingTime)
+		assert.True(t, throttle.allowsRank(1200))
+	})
+}

@@ -22,7 +22,8 @@ type endpoint struct {
 	extraHeader http.Header
 }
 
-func openEndpoint(settings *config.Source, environment source.Environment, o *options, baseURL *url.URL) (*endpoint, error) {
+// openEndpoint takes a nil primingURL unless it opens a gateway.
+func openEndpoint(settings *config.Source, environment source.Environment, o *options, baseURL, primingURL *url.URL) (*endpoint, error) {
 	tlsConfig, err := o.BuildTLSConfig(settings)
 	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
@@ -44,6 +45,7 @@ func openEndpoint(settings *config.Source, environment source.Environment, o *op
 		IsWarmCountFixed:  o.isWarmCountFixed,
 		MaxConnections:    o.MaxConnections,
 		WaitsForCancelled: settings.Limits.MaxConcurrency > 0,
+		PrimingURL:        primingURL,
 		DialTimeout:       environment.Timeout,
 	})}, nil
 }

@@ -77,7 +77,7 @@ func openConnector(settings *config.Source, environment source.Environment, o *o
 	if baseURL.Path == "" {
 		baseURL.Path = "/"
 	}
-	opened, err := openEndpoint(settings, environment, o, baseURL)
+	opened, err := openEndpoint(settings, environment, o, baseURL, nil)
 	if err != nil {
 		return nil, err
 	}

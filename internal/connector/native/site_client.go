@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +34,6 @@ const (
 	silenceCheckCount = 8
 	// compressedRowBytes estimates the size of a row in a reply, to choose a connection whose window is open.
 	compressedRowBytes = 200
-	// scanMatchCount estimates the matches of a stream of a scan.
-	scanMatchCount = 5
 )
 
 var siteHeader = http.Header{"Content-Type": {SiteMediaType}, "Accept-Encoding": {"identity"}, "User-Agent": {"fedsearch"}}
@@ -80,12 +79,14 @@ func (r *siteReply) Read(buffer []byte) (int, error) {
 
 // Execute implements site.Client.
 func (c *siteClient) Execute(ctx context.Context, request *site.Request, yield func(*site.Frame) error) error {
-	c.reserveFailoverConnections(int(c.requestCount.Add(1)))
-	defer c.requestCount.Add(-1)
+	c.reserveFailoverConnections()
 	reply, err := c.openReply(ctx, request)
 	if err != nil {
 		return err
 	}
+	sizes := site.ParseReplySizes(reply.response.Header.Get(site.ReplySizesHeader))
+	c.replySizes.Store(&sizes)
+	c.link.ExpectPeakBytes(sizes.GetPeakBytes())
 	return c.readReply(ctx, reply, yield)
 }
 
@@ -138,31 +139,27 @@ type siteCall struct {
 	request *site.Request
 	header  http.Header
 	body    []byte
-	// weight is that of stripe.Request.
-	weight int
+	// maxBytes is that of stripe.Request.
+	maxBytes int
 	// isPage is true if all streams have scheduler.ClassPage.
 	isPage, isBulk bool
 	lastReplica    atomic.Pointer[replica]
 }
 
-func newSiteCall(request *site.Request) *siteCall {
+func newSiteCall(request *site.Request, sizes site.ReplySizes) *siteCall {
 	call := &siteCall{request: request, isPage: true}
 	encodingSlots <- struct{}{}
 	call.header, call.body = compressGatewayRequest(siteHeader, site.AppendRequest(nil, request))
 	<-encodingSlots
-	var rowCount, matchCount, goalCount int64
-	isBackground := false
+	var rowCount int64
 	for index := range request.Streams {
 		asked := &request.Streams[index]
-		askedCount := min(asked.Demand.MinRowCount, GatewayPageSize) + int64(len(asked.Locators))
-		if rowCount += askedCount; asked.Class != scheduler.ClassPage {
-			call.isPage, askedCount = false, max(asked.Demand.MinMatchCount, scanMatchCount)
-		}
-		matchCount, goalCount = matchCount+askedCount, max(goalCount, asked.Demand.Goal.MatchCount)
-		isBackground = isBackground || asked.Class == scheduler.ClassBackground
+		rowCount += min(asked.Demand.MinRowCount, GatewayPageSize) + int64(len(asked.Locators))
+		call.isPage = call.isPage && asked.Class == scheduler.ClassPage
 	}
-	if call.isBulk = rowCount*compressedRowBytes >= network.InitialWindowBytes; !isBackground {
-		call.weight = int(max(matchCount, goalCount, 1))
+	call.isBulk = rowCount*compressedRowBytes >= network.InitialWindowBytes
+	if request.IsForPage() {
+		call.maxBytes = sizes.EstimateMaxBytes(request)
 	}
 	return call
 }
@@ -170,7 +167,7 @@ func newSiteCall(request *site.Request) *siteCall {
 // openReply sends request until a replica begins its reply.
 func (c *siteClient) openReply(ctx context.Context, request *site.Request) (*siteReply, error) {
 	request.AcceptsCompression = c.acceptsCompression
-	call := newSiteCall(request)
+	call := newSiteCall(request, *c.replySizes.Load())
 	scheduled := scheduler.Call{AllowIncomplete: request.AllowIncomplete, HasTimedOut: true, ExpectedBytes: 1, IsSheddable: request.Rank > 0}
 	for index := range request.Streams {
 		scheduled.HasTimedOut = scheduled.HasTimedOut && request.Streams[index].HasTimedOut
@@ -182,8 +179,8 @@ func (c *siteClient) openReply(ctx context.Context, request *site.Request) (*sit
 	})
 }
 
-// openReply returns a reply that outlives ctx, the context of an attempt. weight is that of stripe.Request.
-func (r *replica) openReply(ctx context.Context, call *siteCall, weight int) (*siteReply, error) {
+// openReply returns a reply that outlives ctx, the context of an attempt. maxBytes is that of stripe.Request.
+func (r *replica) openReply(ctx context.Context, call *siteCall, maxBytes int) (*siteReply, error) {
 	replyContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
 	postWhole := func(ctx context.Context) (*http.Response, error) {
@@ -192,16 +189,20 @@ func (r *replica) openReply(ctx context.Context, call *siteCall, weight int) (*s
 		}
 		return r.post(ctx, r.siteURL, call.header, call.body)
 	}
-	reply := &siteReply{call: call, replica: r, sendTime: time.Now(), cancel: func() { cancel(nil) }}
+	r.requestCount.Add(1)
+	reply := &siteReply{call: call, replica: r, sendTime: time.Now(), cancel: sync.OnceFunc(func() {
+		r.requestCount.Add(-1)
+		cancel(nil)
+	})}
 	response, err := r.server.Send(replyContext, &stripe.Request{ //nolint:bodyclose // Release closes it.
-		Header: call.header, Body: call.body, Weight: weight, PostWhole: postWhole, IsInsideWrite: reply.frames.IsInsideBlock,
+		Header: call.header, Body: call.body, MaxBytes: maxBytes, PostWhole: postWhole, IsInsideWrite: reply.frames.IsInsideBlock,
 	})
 	if err != nil { // A stripe may be cut before enough others have begun.
 		err = network.ClassifyError(err)
 	}
 	r.recordResponse(replyContext, err)
 	if err != nil {
-		cancel(nil)
+		reply.cancel()
 		return nil, err
 	}
 	if reply.response = response; response.Header.Get("Content-Type") != SiteMediaType {

@@ -44,7 +44,7 @@ type openResult struct {
 // have budgets, which the requests in flight at one replica exhaust at once.
 func (c *siteClient) openAnyReply(ctx context.Context, call *siteCall, first *replica) (*siteReply, error) {
 	if len(c.replicas) == 1 {
-		return first.openReply(ctx, call, call.weight)
+		return first.openReply(ctx, call, call.maxBytes)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -83,7 +83,8 @@ func (c *siteClient) openAnyReply(ctx context.Context, call *siteCall, first *re
 				return result.reply, nil
 			}
 			failed, pendingCount = cmp.Or(failed, result), pendingCount-1
-			if next := c.selectUnasked(call, asked); next != nil {
+			// If both replicas shed load, a second request would double it.
+			if next := c.selectUnasked(call, asked); next != nil && (!isOverload(result.err) || !next.isShedding()) {
 				call.lastReplica.Store(next)
 				send(next)
 			}
@@ -101,7 +102,7 @@ func (c *siteClient) selectUnasked(call *siteCall, asked []*replica) *replica {
 }
 
 func (c *siteClient) sendAttempt(ctx context.Context, call *siteCall, target *replica, results chan<- openResult) {
-	reply, err := target.openReply(ctx, call, call.weight)
+	reply, err := target.openReply(ctx, call, call.maxBytes)
 	if err == nil {
 		c.headerDurations.AddSample(time.Since(reply.sendTime))
 	}
@@ -141,12 +142,17 @@ func (c *siteClient) getLateDelay() (delay, lateness time.Duration) {
 	return usual.Median + lateness, lateness
 }
 
-// reserveFailoverConnections keeps on each replica the connections for its part of requestCount after another has failed. A request that
+// reserveFailoverConnections keeps on each replica the connections for its part of the requests after another has failed. A request that
 // waited for a handshake there would be late too.
-func (c *siteClient) reserveFailoverConnections(requestCount int) {
-	if otherCount := len(c.replicas) - 1; otherCount > 0 && !c.link.IsSlow() {
-		for _, current := range c.replicas {
-			current.client.ExpectDemand((requestCount + otherCount - 1) / otherCount)
-		}
+func (c *siteClient) reserveFailoverConnections() {
+	otherCount, requestCount := len(c.replicas)-1, 1
+	if otherCount == 0 || c.link.IsSlow() {
+		return
+	}
+	for _, current := range c.replicas {
+		requestCount += int(current.requestCount.Load())
+	}
+	for _, current := range c.replicas {
+		current.client.ExpectDemand((requestCount + otherCount - 1) / otherCount)
 	}
 }

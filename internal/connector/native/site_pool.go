@@ -46,13 +46,13 @@ type siteClient struct {
 	acceptsCompression bool
 	link               *stripe.Link
 	throttle           site.Throttle
+	// replySizes is what the last reply has stated.
+	replySizes atomic.Pointer[site.ReplySizes]
 	// headerDurations holds the times to the headers of replies. It is empty with one replica.
 	headerDurations latency.Estimator
 	// probeContext ends when the client is released.
-	probeContext context.Context //nolint:containedctx // A probe outlives the request that it copies.
-	cancelProbes context.CancelFunc
-	// requestCount counts the site requests in flight.
-	requestCount   atomic.Int64
+	probeContext   context.Context //nolint:containedctx // A probe outlives the request that it copies.
+	cancelProbes   context.CancelFunc
 	summaryFetches singleflight.Group
 	warming        siteWarming
 
@@ -65,7 +65,7 @@ type siteClient struct {
 func acquireSiteClient(settings *config.Source, environment source.Environment, o *options, siteURLs []*url.URL) (*siteClient, error) {
 	created := &siteClient{acceptsCompression: o.Compression != compressionOff, link: stripe.NewLink(site.HeartbeatInterval)}
 	for _, address := range siteURLs { // This also reads the entry's files, which opens no connection.
-		opened, err := openEndpoint(settings, environment, o, address)
+		opened, err := openEndpoint(settings, environment, o, address, address.JoinPath("healthz"))
 		if err != nil {
 			return nil, err
 		}
@@ -74,6 +74,7 @@ func acquireSiteClient(settings *config.Source, environment source.Environment, 
 			endpoint: opened, address: address, siteURL: address.JoinPath(site.Path), server: addStripeServer(created.link, opened, address),
 		})
 	}
+	created.replySizes.Store(new(site.ReplySizes))
 	created.digest = computeSiteDigest(settings, environment, siteURLs)
 	sitePool.Lock()
 	defer sitePool.Unlock()
@@ -90,7 +91,7 @@ func acquireSiteClient(settings *config.Source, environment source.Environment, 
 // addStripeServer gives the stripes connections of their own, since those of HTTP/2 would share a congestion window and its losses.
 func addStripeServer(link *stripe.Link, shared *endpoint, address *url.URL) *stripe.Server {
 	exclusive, stripeURL := *shared, address.JoinPath(GatewayStripePath)
-	exclusive.client = shared.client.NewHTTP1Client(address.JoinPath("healthz"))
+	exclusive.client = shared.client.NewHTTP1Client()
 	return link.AddServer(exclusive.client, func(ctx context.Context, query string, header http.Header, body []byte) (*http.Response, error) {
 		target := *stripeURL
 		target.RawQuery = strings.TrimPrefix(target.RawQuery+"&"+query, "&")

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -24,8 +25,10 @@ const (
 	minSlowness = 80 * time.Millisecond
 	// minDurationSampleCount replies show what is usual on a replica.
 	minDurationSampleCount = 4
-	// probeInterval separates the copies of requests that a replica gets while it is avoided.
-	probeInterval = 500 * time.Millisecond
+	// The copies that a replica gets while it is avoided are probeInterval, and requestsPerProbe requests, apart.
+	probeInterval, requestsPerProbe = 500 * time.Millisecond, 8
+	// A replica counts as shedding load for this long after a refusal.
+	sheddingDuration = 5 * time.Second
 )
 
 // replica is one process of a site, or a balancer in front of several.
@@ -37,6 +40,8 @@ type replica struct {
 	// failureTime is that of the last connection failure or silence, and zero if a response has followed, at responseTime. Both are in Unix
 	// nanoseconds.
 	failureTime, responseTime atomic.Int64
+	// requestCount counts the site requests in flight.
+	requestCount atomic.Int64
 	// score rises with the requests that were slow or failed here, and that another replica serves.
 	score outlier.Score
 	// durations holds those of the whole replies to pages.
@@ -44,8 +49,19 @@ type replica struct {
 	// failedSources has the name of each source that this replica has failed to reach in its last read of it.
 	failedSources     sync.Map
 	failedSourceCount atomic.Int64
-	// probeTime is when the next probe is due, in Unix nanoseconds.
-	probeTime atomic.Int64
+	// probeTime is when the next probe is due, in Unix nanoseconds. avoidedCount counts the requests since the last.
+	probeTime, avoidedCount atomic.Int64
+	// overloadTime is that of the last refusal for a lack of CPU or memory, in Unix nanoseconds.
+	overloadTime atomic.Int64
+}
+
+func isOverload(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && source.IsGatewayOverload(failure.Code, failure.Detail)
+}
+
+func (r *replica) isShedding() bool {
+	return time.Since(time.Unix(0, r.overloadTime.Load())) < sheddingDuration
 }
 
 func (r *replica) isUnresponsive() bool { return r.failureTime.Load() != 0 }
@@ -76,15 +92,16 @@ func (r *replica) rank(request *site.Request) (rank int) {
 	return rank + 2*failedCount
 }
 
-// selectReplica returns a random one of the replicas with the least rank for request, which may be nil, or of unresponsive ones
-// the one that has failed first. It returns one of avoided only if there is no other.
+// selectReplica returns a replica with the least rank for request, which may be nil: of unresponsive ones the one that has failed first,
+// and of others a random one with the fewest requests in flight. It returns one of avoided only if there is no other.
 func (c *siteClient) selectReplica(request *site.Request, avoided ...*replica) *replica {
 	start := rand.N(len(c.replicas))
 	selected, leastRank := c.replicas[start], -1
 	for offset := range c.replicas {
 		candidate := c.replicas[(start+offset)%len(c.replicas)]
 		rank := candidate.rank(request)
-		isBetter := leastRank < 0 || rank < leastRank || rank == leastRank && candidate.failureTime.Load() < selected.failureTime.Load()
+		isBetter := leastRank < 0 || cmp.Or(cmp.Compare(rank, leastRank), cmp.Compare(candidate.failureTime.Load(), selected.failureTime.Load()),
+			cmp.Compare(candidate.requestCount.Load(), selected.requestCount.Load())) < 0
 		if isBetter && !slices.Contains(avoided, candidate) {
 			selected, leastRank = candidate, rank
 		}
@@ -102,6 +119,10 @@ func (r *replica) getSilence() time.Duration { return time.Since(time.Unix(0, r.
 
 // recordResponse records the result of a request with ctx, whose err is nil if the response has status 200.
 func (r *replica) recordResponse(ctx context.Context, err error) {
+	if isOverload(err) {
+		r.overloadTime.Store(time.Now().UnixNano())
+		r.server.RecordOverload()
+	}
 	failure, isFailure := errors.AsType[*source.Error](err)
 	switch {
 	case ctx.Err() != nil && !scheduler.IsExpired(ctx) && !errors.Is(ctx.Err(), context.DeadlineExceeded):
@@ -163,9 +184,11 @@ func (c *siteClient) probeAvoidedReplicas(call *siteCall, selected *replica) {
 	selectedRank, timeout := selected.rank(call.request), 2*c.policy.GetTimeout()
 	for _, avoided := range c.replicas {
 		now, probeTime := time.Now(), avoided.probeTime.Load()
-		if avoided.rank(call.request) <= selectedRank || now.UnixNano() < probeTime || !avoided.probeTime.CompareAndSwap(probeTime, now.Add(timeout).UnixNano()) {
+		isDue := avoided.rank(call.request) > selectedRank && avoided.avoidedCount.Add(1) >= requestsPerProbe && now.UnixNano() >= probeTime
+		if !isDue || !avoided.probeTime.CompareAndSwap(probeTime, now.Add(timeout).UnixNano()) {
 			continue
 		}
+		avoided.avoidedCount.Store(0)
 		go func() {
 			defer avoided.probeTime.Store(now.Add(probeInterval).UnixNano())
 			ctx, cancel := context.WithTimeout(c.probeContext, timeout)

@@ -44,7 +44,7 @@ type idleConnection struct {
 
 // newConnectionTable derives the limits from those of the process. TuneGarbageCollector must have run.
 func newConnectionTable() *connectionTable {
-	descriptorLimit, memoryLimit := int64(getDescriptorLimit()), debug.SetMemoryLimit(-1)
+	descriptorLimit, memoryLimit := int64(GetDescriptorLimit()), debug.SetMemoryLimit(-1)
 	connectionBytes := max(memoryLimit-reservedBytes, memoryLimit/4)
 	return &connectionTable{
 		softLimit:           int(min(descriptorLimit/2, connectionBytes/memoryPerConnection)),

@@ -7,4 +7,5 @@ import "math"
 // DisableCoreDumps does nothing, because only Unix has a core dump limit.
 func DisableCoreDumps() error { return nil }
 
-func getDescriptorLimit() int { return math.MaxInt32 }
+// GetDescriptorLimit returns a number that stands for no limit.
+func GetDescriptorLimit() int { return math.MaxInt32 }

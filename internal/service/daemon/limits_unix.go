@@ -16,8 +16,8 @@ func DisableCoreDumps() error {
 	return syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{})
 }
 
-// getDescriptorLimit returns the soft limit, which the Go runtime has raised to the hard one.
-func getDescriptorLimit() int {
+// GetDescriptorLimit returns the soft limit, which the Go runtime has raised to the hard one.
+func GetDescriptorLimit() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
 	return int(min(limit.Cur, math.MaxInt32))

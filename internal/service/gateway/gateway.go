@@ -22,6 +22,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/admission"
 	"github.com/fedsearch/fedsearch/internal/service/daemon"
@@ -49,6 +50,7 @@ type Gateway struct {
 	bodyBudget *bodyBudget
 	routes     *http.ServeMux
 	stripes    *stripe.Table
+	replySizes site.SizeTracker
 	isDraining atomic.Bool
 
 	logger   *slog.Logger
@@ -66,7 +68,7 @@ type Opener = func(*config.Source, source.Environment) (source.Connector, error)
 // New reads the credentials and opens the connectors, without any I/O with a source. logOutput receives JSON Lines.
 func New(settings *config.Gateway, open Opener, version string, logOutput io.Writer) (*Gateway, error) {
 	g := &Gateway{
-		open: open, initialFiles: daemon.FileSet{}, stripes: stripe.NewTable(int(settings.MemoryLimit / memoryPerStripe)),
+		open: open, initialFiles: daemon.FileSet{}, stripes: newStripeTable(settings),
 		registry:   daemon.NewRegistry(version),
 		bodyBudget: newBodyBudget(int64(settings.MemoryLimit)), failureLog: rate.Sometimes{Interval: time.Second},
 	}

@@ -120,8 +120,8 @@ func exportSources(t *testing.T, node *engine.Engine, request api.SearchRequest)
 // startSplitGateway returns the URL of a server that passes /_scopes to describer, and each other request to searcher.
 func startSplitGateway(t *testing.T, describer, searcher http.Handler) string {
 	routes := http.NewServeMux()
-	routes.Handle("/_scopes", describer)
-	routes.Handle("/", searcher)
+	routes.Handle("POST /_scopes", describer)
+	routes.Handle("POST /", searcher)
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
 	return server.URL

@@ -34,9 +34,11 @@ type frameSender struct {
 	// mutex guards writer and the remaining fields.
 	mutex sync.Mutex
 	// pending holds the frames of the next block, which have about pendingBytes.
-	pending           []*site.Frame
-	pendingBytes      int
-	withholder        *site.Withholder
+	pending      []*site.Frame
+	pendingBytes int
+	withholder   *site.Withholder
+	// streamBytes is the part of each stream in the bytes that were sent.
+	streamBytes       []int
 	heartbeat, linger *time.Timer
 	// hasFlushed is true if a block has been sent since the last heartbeat.
 	hasFlushed, isLingering, hasFailed, isClosed bool
@@ -117,11 +119,19 @@ func (s *frameSender) writeBlock(shouldFlush bool) {
 	s.withholder.Withhold()
 	s.withholder.Reset()
 	block := blockWriterPool.Get().(*site.BlockWriter)
+	frameBytes := 1
 	for _, frame := range s.pending {
 		block.AddFrame(frame)
+		frameBytes += frame.MeasureBytes()
+	}
+	encoded := block.TakeBlock(s.mayCompress)
+	for _, frame := range s.pending {
+		if frame.Batch != nil {
+			s.streamBytes[frame.StreamIndex] += frame.MeasureBytes() * len(encoded) / frameBytes
+		}
 	}
 	s.pending, s.pendingBytes = nil, 0
-	_, err := timedWriter{s.writer}.Write(block.TakeBlock(s.mayCompress))
+	_, err := timedWriter{s.writer}.Write(encoded)
 	if block.GetCapacity() <= site.MaxPooledBlockBytes {
 		blockWriterPool.Put(block)
 	}

@@ -89,7 +89,10 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	defer reply.cancel()
 	reply.frames = &frameSender{
 		writer: writer, mayCompress: request.AcceptsCompression, cancel: reply.cancel, withholder: site.NewWithholder(request),
+		streamBytes: make([]int, len(request.Streams)),
 	}
+	defer g.replySizes.AddReply(request, reply.frames.streamBytes)
+	writer.Header().Set(site.ReplySizesHeader, g.replySizes.FormatHeader())
 	writer.Header().Set("Content-Type", native.SiteMediaType)
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
 	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))

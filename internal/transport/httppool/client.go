@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
-	"golang.org/x/time/rate"
 
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
@@ -68,11 +67,12 @@ type Options struct {
 	WaitsForCancelled bool
 	// DialTimeout includes the TLS handshake.
 	DialTimeout time.Duration
+	// PrimingURL, if set, gets a HEAD request on each HTTP/1.1 connection that is kept ahead of demand, because servers soon close one that
+	// has had no request.
+	PrimingURL *url.URL
 
-	// spareDials, if set, bounds the HTTP/1.1 dials for which no request waits.
-	spareDials *rate.Limiter
-	// primingURL, if set, gets a HEAD request on each such connection.
-	primingURL *url.URL
+	// hasReservedSize is true if only Client.Reserve opens connections ahead of demand, and keeps them.
+	hasReservedSize bool
 	// requiresHTTP1 is shared by the pools of a client. It is true once the server has answered HTTP_1_1_REQUIRED.
 	requiresHTTP1 *atomic.Bool
 }

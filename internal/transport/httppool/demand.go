@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"net/url"
 	"runtime"
 	"time"
 
@@ -23,27 +22,41 @@ const spareDialsPerProcessor = 100
 var processSpareDials = rate.NewLimiter(rate.Limit(spareDialsPerProcessor*runtime.GOMAXPROCS(0)), spareDialsPerProcessor*runtime.GOMAXPROCS(0))
 
 // NewHTTP1Client returns a further client for the origin of c, in which each request has a connection of its own. It keeps only the
-// connections that its demand needs. All such clients share a budget for the dials ahead of demand.
-//
-// Each spare connection first sends a HEAD request to primingURL, because servers soon close one that has had no request.
-func (c *Client) NewHTTP1Client(primingURL *url.URL) *Client {
+// connections that Reserve asks for.
+func (c *Client) NewHTTP1Client() *Client {
 	options := c.http1.options
-	options.primingURL = primingURL
-	options.UnencryptedHTTP2, options.WarmConnections, options.spareDials = false, 0, processSpareDials
+	options.UnencryptedHTTP2, options.WarmConnections, options.hasReservedSize = false, 0, true
 	created := New(options)
 	created.http1.options.requiresHTTP1.Store(true)
 	return created
 }
 
-// primeSpare sends the request for primingURL on a new connection, unless a request waits for one. It closes socket if it fails.
+// PoolSize counts the connections of an HTTP/1.1 pool.
+type PoolSize struct{ OpenCount, IdleCount int }
+
+// Reserve makes a client of NewHTTP1Client keep up to size connections. It starts at most maxDialCount dials for those that are missing,
+// within a budget that all such clients share.
+func (c *Client) Reserve(size, maxDialCount int) (_ PoolSize, dialCount int) {
+	p := c.http1
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.reservedCount = min(size, p.options.MaxConnections)
+	for ; dialCount < maxDialCount && !p.isClosed && p.openCount+p.dialCount < p.reservedCount && p.canDialSpare() && processSpareDials.Allow(); dialCount++ {
+		p.startDial()
+		c.startMaintenance()
+	}
+	return PoolSize{OpenCount: p.openCount, IdleCount: len(p.idle) + len(p.fastIdle)}, dialCount
+}
+
+// primeSpare sends the request for PrimingURL on a new connection that the pool will keep idle. It closes socket if it fails.
 func (p *http1Pool) primeSpare(socket net.Conn) (isPrimed bool, err error) {
-	if p.options.primingURL == nil {
+	if p.options.PrimingURL == nil {
 		return false, nil
 	}
 	p.mutex.Lock()
-	isAwaited := p.waiters.Len() > 0
+	isSpare := p.waiters.Len() == 0 && (p.isWarm || p.options.hasReservedSize)
 	p.mutex.Unlock()
-	if isAwaited {
+	if !isSpare {
 		return false, nil
 	}
 	_ = socket.SetDeadline(time.Now().Add(cmp.Or(p.options.DialTimeout, defaultDialTimeout))) // The next write fails too.
@@ -56,7 +69,7 @@ func (p *http1Pool) primeSpare(socket net.Conn) (isPrimed bool, err error) {
 var errNotKeptAlive = errors.New("httppool: the server closes a connection after one response")
 
 func exchangeHead(socket net.Conn, options *Options) error {
-	if _, err := socket.Write(appendRequest(nil, &Request{Method: http.MethodHead, URL: options.primingURL}, options)); err != nil {
+	if _, err := socket.Write(appendRequest(nil, &Request{Method: http.MethodHead, URL: options.PrimingURL}, options)); err != nil {
 		return err
 	}
 	//nolint:bodyclose // The response to HEAD has no body.
@@ -67,18 +80,17 @@ func exchangeHead(socket net.Conn, options *Options) error {
 	return err
 }
 
-// ExpectDemand makes an HTTP/1.1 pool that is kept warm grow as if requestCount requests were in flight, and returns the number of
-// its open connections. HTTP/2 needs no connection for each request.
-func (c *Client) ExpectDemand(requestCount int) (openCount int) {
+// ExpectDemand makes an HTTP/1.1 pool that is kept warm grow as if requestCount requests were in flight.
+// HTTP/2 needs no connection for each request.
+func (c *Client) ExpectDemand(requestCount int) {
 	if c.isHTTP2.Load() {
-		return 0
+		return
 	}
 	p := c.http1
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.peakDemand = max(p.peakDemand, min(requestCount, p.sizeLimit))
 	p.startDials()
-	return p.openCount
 }
 
 // traceConnection calls the httptrace.ClientTrace.GotConn of ctx, which is the only hook that this package supports.

@@ -51,7 +51,7 @@ type http1Pool struct {
 	// fastWaiters does so for the large replies that wait for one of the busyFastCount connections in use.
 	waiters, fastWaiters                                      list.List
 	openCount, dialCount, busyFastCount, sizeLimit, warmCount int
-	sampleOffset                                              int
+	sampleOffset, reservedCount                               int
 	isWarm, isClosed                                          bool
 	// The peaks of the count of busy connections and waiters, in this demandWindow and the one before.
 	peakDemand, previousPeakDemand                      int
@@ -183,6 +183,9 @@ func grantToWaiter(queue *list.List, result grant) {
 
 // getTargetSize returns the recent peak of demand with headroom for its random variation, and for half of its recent growth again.
 func (p *http1Pool) getTargetSize() int {
+	if p.options.hasReservedSize {
+		return p.reservedCount
+	}
 	peak := max(p.peakDemand, p.previousPeakDemand)
 	size := peak + peak/8 + int(math.Sqrt(float64(peak))) + (peak-p.previousPeakDemand)/2
 	if p.isWarm {
@@ -198,10 +201,14 @@ func (p *http1Pool) startDials() {
 	demand := p.openCount - len(p.idle) - len(p.fastIdle) + p.waiters.Len()
 	p.peakDemand = max(p.peakDemand, min(demand, p.sizeLimit))
 	for !p.isClosed && p.shouldDial(demand) {
-		p.dialCount++
-		processConnectionCount.Add(1)
-		go p.addConnection()
+		p.startDial()
 	}
+}
+
+func (p *http1Pool) startDial() {
+	p.dialCount++
+	processConnectionCount.Add(1)
+	go p.addConnection()
 }
 
 func (p *http1Pool) shouldDial(demand int) bool {
@@ -212,9 +219,11 @@ func (p *http1Pool) shouldDial(demand int) bool {
 	if size < demand {
 		return size <= p.options.WarmConnections || processConnectionCount.Load() < maxProcessConnections
 	}
-	return p.isWarm && size < p.getTargetSize() &&
-		processConnectionCount.Load() < maxProcessWarmConnections && !time.Now().Before(p.redialTime) &&
-		(p.options.spareDials == nil || p.options.spareDials.Allow())
+	return p.isWarm && size < p.getTargetSize() && p.canDialSpare()
+}
+
+func (p *http1Pool) canDialSpare() bool {
+	return processConnectionCount.Load() < maxProcessWarmConnections && !time.Now().Before(p.redialTime)
 }
 
 func (p *http1Pool) addConnection() {

@@ -25,9 +25,10 @@ import (
 )
 
 const (
-	testRequestBytes = 700
-	testTimeout      = 20 * time.Second
-	testToken        = "Bearer 0123456789012345678901234567890123456789012345678"
+	testRequestBytes    = 700
+	warmConnectionCount = 12
+	testTimeout         = 20 * time.Second
+	testToken           = "Bearer 0123456789012345678901234567890123456789012345678"
 )
 
 // testRequest asks for byteCount pseudo-random bytes, in writeCount writes.
@@ -117,20 +118,22 @@ type testClient struct {
 	*Server
 	wholePool *httppool.Client
 	address   *url.URL
+	// maxBytes is that of each Request.
+	maxBytes int
 }
 
 func newTestClient(t testing.TB, server *httptest.Server) *testClient {
 	address, err := url.Parse(server.URL + "/")
 	require.NoError(t, err)
-	options := httppool.Options{URL: address, WarmConnections: 12, MaxConnections: 8192}
+	options := httppool.Options{URL: address, WarmConnections: warmConnectionCount, MaxConnections: 8192, PrimingURL: address.JoinPath("healthz")}
 	if server.TLS != nil {
 		options.TLSConfig = server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 		options.TLSConfig.ServerName, options.TLSConfig.ClientSessionCache = "example.com", tls.NewLRUClientSessionCache(0)
 	}
-	c := &testClient{wholePool: httppool.New(options), address: address}
+	c := &testClient{wholePool: httppool.New(options), address: address, maxBytes: 20_000}
 	go c.wholePool.KeepWarm(t.Context())
-	link, pool := NewLink(200*time.Millisecond), c.wholePool.NewHTTP1Client(address.JoinPath("healthz"))
-	link.path.load = &loadMeter{lateShare: initialLateShare}
+	link, pool := NewLink(200*time.Millisecond), c.wholePool.NewHTTP1Client()
+	link.path.load = &loadMeter{}
 	c.Server = link.AddServer(pool, func(ctx context.Context, query string, header http.Header, body []byte) (*http.Response, error) {
 		return c.postBody(ctx, pool, "/stripe", query, header, body)
 	})
@@ -155,7 +158,7 @@ func (c *testClient) postBody(ctx context.Context, pool *httppool.Client, path, 
 
 func (c *testClient) sendBody(ctx context.Context, body []byte) (*http.Response, error) {
 	header := http.Header{"Content-Type": {"application/vnd.fedsearch.site"}, "Accept-Encoding": {"identity"}, "User-Agent": {"fedsearch"}}
-	return c.Send(ctx, &Request{Header: header, Body: body, Weight: 1, IsInsideWrite: func() bool { return true }, PostWhole: func(ctx context.Context) (*http.Response, error) {
+	return c.Send(ctx, &Request{Header: header, Body: body, MaxBytes: c.maxBytes, IsInsideWrite: func() bool { return true }, PostWhole: func(ctx context.Context) (*http.Response, error) {
 		return c.postBody(ctx, c.wholePool, "/whole", "", header, body)
 	}})
 }

@@ -70,6 +70,7 @@ func (d *pageDriver) sendPages(b *testing.B, rate float64, duration time.Duratio
 					if client.fetchReply(b, asked) != nil {
 						hasFailed.Store(true)
 					}
+					client.link.ExpectPeakBytes(*maxReplyBytes)
 				})
 			}
 			replies.Wait()
@@ -106,6 +107,7 @@ func BenchmarkPage(b *testing.B) {
 		for index := range driver.clientsByNode {
 			client := newTestClient(b, server.Server)
 			client.link.selectShape, client.link.maxSpacing = selectorByDesign[*design], *spacing
+			client.maxBytes = *maxReplyBytes
 			if len(driver.clientsByNode[index]) > 0 { // The links of a node share their load.
 				client.link.path.load = driver.clientsByNode[index][0].link.path.load
 			}

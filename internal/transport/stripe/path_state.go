@@ -3,6 +3,8 @@ package stripe
 import (
 	"net"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	// roundTripDrift is the inverse of the rate at which the estimate of the round trip rises without a shorter sample.
 	roundTripDrift = 1000
 	isolationCount = 4
+	// maxHandshakeRoundTrips bounds the first request on a connection through a proxy, with TCP and TLS.
+	maxHandshakeRoundTrips = 4
 	// A link is busy if its replies are at most maxBusyInterval apart. It must then show two losses within confirmationReplyCount replies.
 	maxBusyInterval, confirmationReplyCount = 100 * time.Millisecond, 500
 
@@ -29,13 +33,9 @@ const (
 	minPeriod                                 = 500 * time.Millisecond
 	// A suspension is four times as long as the previous one if that has ended within suspensionMemory.
 	minSuspension, maxSuspension, suspensionMemory = 5 * time.Second, 10 * time.Minute, time.Minute
-
-	// After a reply has waited for slow start, large ones are divided for at least this time and this many replies. The next such wait then
-	// shows that it is still needed.
-	slowStartDuration, slowStartReplyCount = 10 * time.Minute, 1000
 )
 
-// pathState decides from the timing of replies whether a link needs stripes. The kernel's counters would miss all that is behind a proxy.
+// pathState decides from the timing of replies whether a link needs parity. The kernel's counters alone would miss all that is behind a proxy.
 type pathState struct {
 	// load is that of the process, and ownLoad that of this link, whose servers may be overloaded alone.
 	load    *loadMeter
@@ -43,13 +43,14 @@ type pathState struct {
 	// roundTrip is the least recent time to the header of a reply, as of roundTripTime.
 	roundTrip     time.Duration
 	roundTripTime time.Time
+	// isDistant is true if the kernel's own round trip is at least minRoundTrip, so that slow start delays a large reply.
+	isDistant bool
 	// unconfirmedCount is positive for confirmationReplyCount whole replies after one that has shown a loss.
 	unconfirmedCount int
 
-	// parityReplyCount replies are still to have parity. Large ones are divided while dividedReplyCount is positive, and until divisionEndTime.
-	parityReplyCount, dividedReplyCount int
-	divisionEndTime                     time.Time
-	spentReplacements                   float64
+	// parityReplyCount replies are still to have parity.
+	parityReplyCount  int
+	spentReplacements float64
 
 	periodEndTime                                     time.Time
 	periodReplyCount, periodLateCount, congestedCount int
@@ -60,23 +61,26 @@ type pathState struct {
 // wholeOutcome is the timing of a reply without stripes.
 type wholeOutcome struct {
 	socket net.Conn
+	path   rawconn.Path
 	// headerDelay is the time to the header, or to the failure of a request that is not answered.
 	headerDelay time.Duration
-	// longestPause is the longest wait within a write of the server. longestDelay also counts the time by which a write was overdue.
-	longestPause, longestDelay time.Duration
-	byteCount                  int
-	isAnswered                 bool
+	// longestDelay is the longest wait within a write of the server, or time by which a write was overdue.
+	longestDelay time.Duration
+	byteCount    int
+	isAnswered   bool
 	// isReused is false if headerDelay may include the handshake of a proxy.
 	isReused bool
 }
+
+// mayHaveLoss is false if the kernel sees the long path and no loss on it. A delay is then that of a stalled process.
+func mayHaveLoss(path rawconn.Path) bool { return path.HasLoss || path.MinRoundTrip < minRoundTrip }
 
 // getNeeds reports whether replies need parity, and whether they need stripes if they are large.
 func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
 	if now.Before(s.suspensionEndTime) || s.getLateShare() > minOverloadShare {
 		return false, false
 	}
-	hasSlowStart := (s.dividedReplyCount > 0 || now.Before(s.divisionEndTime)) && s.roundTrip >= minRoundTrip
-	return s.parityReplyCount > 0, s.parityReplyCount > 0 || hasSlowStart
+	return s.parityReplyCount > 0, s.parityReplyCount > 0 || s.isDistant
 }
 
 // getFlushDelay returns what a reply can wait for further writes without a noticeable cost.
@@ -99,15 +103,6 @@ func (s *pathState) getLateShare() float64 {
 	return max(s.load.getLateShare(), s.ownLoad.getLateShare())
 }
 
-// forgetIfOverloaded forgets the evidence of slow start during an overload, and reports whether there is one.
-func (s *pathState) forgetIfOverloaded() bool {
-	isOverloaded := s.getLateShare() > minOverloadShare
-	if isOverloaded {
-		s.dividedReplyCount, s.divisionEndTime = 0, time.Time{}
-	}
-	return isOverloaded
-}
-
 func (s *pathState) addRoundTrip(sample time.Duration, now time.Time) {
 	if !s.roundTripTime.IsZero() {
 		sample = min(sample, s.roundTrip+now.Sub(s.roundTripTime)/roundTripDrift)
@@ -124,15 +119,12 @@ func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilt
 	if s.roundTrip < minRoundTrip {
 		return
 	}
-	if isComparable {
+	// A reply that never began, or had a new connection, counts once no proxy's handshake can explain its delay.
+	if isComparable || outcome.headerDelay > maxHandshakeRoundTrips*s.roundTrip {
 		s.recordLoad(outcome.headerDelay)
 	}
-	// A full window stops a write until the first acknowledgment has returned.
-	if outcome.byteCount > maxWholeBytes && outcome.longestPause > s.roundTrip/2 && s.getLateShare() < maxCalmShare {
-		s.dividedReplyCount, s.divisionEndTime = slowStartReplyCount, now.Add(slowStartDuration)
-	}
-	isLate := outcome.headerDelay > s.roundTrip+s.getLossDelay() || outcome.byteCount <= maxWholeBytes && outcome.longestDelay > s.getLossDelay()
-	if !outcome.isReused || !isLate && !outcome.isAnswered {
+	isLate := outcome.headerDelay > s.roundTrip+s.getLossDelay() || outcome.byteCount <= maxStripeBytes && outcome.longestDelay > s.getLossDelay()
+	if !outcome.isReused || isLate && !mayHaveLoss(outcome.path) || !isLate && !outcome.isAnswered {
 		return
 	}
 	s.unconfirmedCount = max(s.unconfirmedCount-1, 0)
@@ -171,7 +163,7 @@ func (f *isolationFilter) addReply(isLate bool, socket net.Conn, now time.Time) 
 
 // countStripedReply is called before a reply is requested in stripes.
 func (s *pathState) countStripedReply() {
-	s.parityReplyCount, s.dividedReplyCount = max(s.parityReplyCount-1, 0), max(s.dividedReplyCount-1, 0)
+	s.parityReplyCount = max(s.parityReplyCount-1, 0)
 	s.spentReplacements = max(s.spentReplacements-replacementRatio, 0)
 }
 
@@ -204,8 +196,11 @@ func (s *pathState) recordStripedHeader(delay time.Duration, isAnswered bool, no
 	}
 }
 
+// recordLateStripe takes a late stripe for a loss, unless a server or this process is slow.
 func (s *pathState) recordLateStripe() {
-	s.parityReplyCount = min(s.parityReplyCount+replyCountPerLoss, maxReplyCount)
+	if s.getLateShare() <= maxDialShare {
+		s.parityReplyCount = min(s.parityReplyCount+replyCountPerLoss, maxReplyCount)
+	}
 }
 
 func (s *pathState) suspend(now time.Time) {

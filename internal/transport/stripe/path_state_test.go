@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 const testRoundTrip = 200 * time.Millisecond
@@ -14,13 +16,15 @@ func TestOnlyAnIsolatedDelayIsTakenForALoss(t *testing.T) {
 	sharedSocket := &net.TCPConn{}
 	for _, test := range []struct {
 		// Each letter is a reply: prompt, late, late on a shared connection, late on a new one, with a gap, cancelled late, or in slow start.
-		// A comma is a prompt reply that comes at once after the previous one.
+		// K and T are late on a path that the kernel sees, with and without a trace of a loss. A comma is a prompt reply that comes at once after the previous one.
 		replies                   string
 		roundTrip                 time.Duration
 		needsParity, needsStripes bool
 	}{
 		{".........", testRoundTrip, false, false},
 		{"....L....", testRoundTrip, true, true},
+		{"....K....", testRoundTrip, true, true},
+		{"....T....", testRoundTrip, false, false},
 		{"....G....", testRoundTrip, true, true},
 		{"....C....", testRoundTrip, true, true},
 		{"....SS.S....", testRoundTrip, true, true},
@@ -29,12 +33,9 @@ func TestOnlyAnIsolatedDelayIsTakenForALoss(t *testing.T) {
 		{",,,,L,,,,,,L,,,,", testRoundTrip, true, true},
 		{"....N....", testRoundTrip, false, false},
 		{"....L....", time.Millisecond, false, false},
-		{"....W", testRoundTrip, false, true},
-		{"W", testRoundTrip, false, false},
-		{".LL.L.L.W", testRoundTrip, false, false},
-		{"....W", time.Millisecond, false, false},
+		{"....W....", testRoundTrip, false, false},
 	} {
-		state := pathState{load: &loadMeter{lateShare: initialLateShare}}
+		state := pathState{load: &loadMeter{}}
 		var filter isolationFilter
 		now := time.Now()
 		for _, letter := range test.replies {
@@ -44,10 +45,12 @@ func TestOnlyAnIsolatedDelayIsTakenForALoss(t *testing.T) {
 				outcome.socket, outcome.headerDelay = sharedSocket, 2*testRoundTrip
 			case 'L', 'N', 'C':
 				outcome.headerDelay = 2 * testRoundTrip
+			case 'K', 'T':
+				outcome.headerDelay, outcome.path = 2*testRoundTrip, rawconn.Path{MinRoundTrip: testRoundTrip, HasLoss: letter == 'K'}
 			case 'G':
 				outcome.longestDelay = test.roundTrip
 			case 'W':
-				outcome.byteCount, outcome.longestPause = 30_000, test.roundTrip
+				outcome.byteCount, outcome.longestDelay = 30_000, test.roundTrip
 			}
 			if letter != ',' {
 				now = now.Add(time.Second)
@@ -59,15 +62,26 @@ func TestOnlyAnIsolatedDelayIsTakenForALoss(t *testing.T) {
 	}
 }
 
-func TestOverloadEndsTheDivisionOfReplies(t *testing.T) {
-	state, now := pathState{load: &loadMeter{}, roundTrip: testRoundTrip, roundTripTime: time.Now(), dividedReplyCount: 100}, time.Now()
-	assert.False(t, state.forgetIfOverloaded())
-	for range 2 * loadSampleCount {
-		state.recordWholeReply(wholeOutcome{headerDelay: 3 * testRoundTrip, isAnswered: true, isReused: true}, &isolationFilter{}, now)
+func TestOverloadPausesTheDivisionOfReplies(t *testing.T) {
+	for name, outcome := range map[string]wholeOutcome{
+		"late":                    {headerDelay: 3 * testRoundTrip, isAnswered: true, isReused: true},
+		"late on new connections": {headerDelay: 5 * testRoundTrip, isAnswered: true},
+		"never answered":          {headerDelay: 5 * testRoundTrip, isReused: true},
+	} {
+		now := time.Now()
+		state := pathState{load: &loadMeter{}, roundTrip: testRoundTrip, roundTripTime: now, isDistant: true}
+		recordReplies := func(outcome wholeOutcome) (needsStripes bool) {
+			for range 2 * loadSampleCount {
+				state.recordWholeReply(outcome, &isolationFilter{}, now)
+			}
+			_, needsStripes = state.getNeeds(now)
+			return needsStripes
+		}
+		assert.False(t, recordReplies(outcome), name)
+		state.recordLateStripe()
+		assert.Zero(t, state.parityReplyCount, name)
+		assert.True(t, recordReplies(wholeOutcome{headerDelay: testRoundTrip, isAnswered: true, isReused: true}), name)
 	}
-	assert.True(t, state.forgetIfOverloaded())
-	_, needsStripes := state.getNeeds(now)
-	assert.False(t, needsStripes)
 }
 
 func TestSlowServerGetsNoStripesWhileOtherLinksArePrompt(t *testing.T) {
@@ -84,7 +98,7 @@ func TestSlowServerGetsNoStripesWhileOtherLinksArePrompt(t *testing.T) {
 }
 
 func TestParityEndsWithTheLosses(t *testing.T) {
-	state := pathState{load: &loadMeter{lateShare: initialLateShare}}
+	state := pathState{load: &loadMeter{}}
 	for range 100 {
 		state.recordLateStripe()
 	}
@@ -96,7 +110,7 @@ func TestParityEndsWithTheLosses(t *testing.T) {
 }
 
 func TestReplacementsHaveABudget(t *testing.T) {
-	state := pathState{load: &loadMeter{lateShare: initialLateShare}}
+	state := pathState{load: &loadMeter{}}
 	replacementCount := 0
 	for range 1000 {
 		state.countStripedReply()
@@ -108,7 +122,7 @@ func TestReplacementsHaveABudget(t *testing.T) {
 }
 
 func TestCongestionSuspendsStripesButOneStallDoesNot(t *testing.T) {
-	state := pathState{load: &loadMeter{lateShare: initialLateShare}}
+	state := pathState{load: &loadMeter{}}
 	now := time.Now()
 	recordReplies := func(count int, interval, delay time.Duration) (needsStripes bool) {
 		state.recordLateStripe()

@@ -2,8 +2,8 @@
 //
 // A client asks for one reply on several connections. The server executes the request once, and answers each connection with a stripe:
 // one Reed-Solomon shard of each block of the reply. A stripe fits an initial congestion window, and any Shape.DataCount stripes give
-// the reply, so a connection that waits for a retransmission delays nothing. A Link uses stripes only once it has seen either delay.
-// journal/decisions/packet-loss.md has the measurements.
+// the reply, so a connection that waits for a retransmission delays nothing. A Link divides the large replies of a distant server, and adds
+// parity once it has seen a loss. journal/decisions/slow-start.md and packet-loss.md have the measurements.
 package stripe
 
 import (
@@ -26,7 +26,7 @@ const (
 	maxShardBytes = 8 << 10
 	// executionHeader identifies the execution that a stripe belongs to, or for a probe the server. A response without it has no stripe.
 	executionHeader = "Fedsearch-Execution"
-	// maxStripeCountHeader, in the response to a probe, bounds the stripes that the client may have in flight.
+	// maxStripeCountHeader, in the response to a probe and in a stripe, bounds the stripes that the client may have in flight.
 	maxStripeCountHeader   = "Fedsearch-Max-Stripes"
 	minIDBytes, maxIDBytes = 16, 64
 	// These bound the fields of a reference.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -33,7 +34,7 @@ func (c *testClient) fetchStripes(ctx context.Context, shape Shape, body []byte)
 	defer cancel()
 	first := reference{id: generateID() + generateID() + generateID(), shape: shape, flushDelay: time.Millisecond}
 	first.spacing = time.Duration(shape.ParityCount%2) * time.Millisecond
-	response, err := c.sendStripes(ctx, &Request{Header: http.Header{}, Body: body, Weight: 1}, first, 0)
+	response, err := c.sendStripes(ctx, &Request{Header: http.Header{}, Body: body, MaxBytes: 1}, first)
 	if err != nil {
 		return nil, err
 	}
@@ -234,15 +235,47 @@ func TestCleanLinkOpensNoConnectionForStripes(t *testing.T) {
 	for range 50 {
 		require.NoError(t, client.fetchReply(t, testRequest{byteCount: 50_000, writeCount: 2}))
 	}
-	assert.Zero(t, client.pool.ExpectDemand(0))
+	client.link.ExpectPeakBytes(50_000)
+	size, _ := client.pool.Reserve(0, 0)
+	assert.Zero(t, size)
 }
 
 func TestSpareConnectionsHaveHadARequest(t *testing.T) {
 	t.Parallel()
 	server, client := startLocalServer(t, true)
-	go client.pool.KeepWarm(t.Context())
-	require.Eventually(t, func() bool { return client.pool.ExpectDemand(10) >= 10 }, testTimeout, pollInterval)
-	assert.GreaterOrEqual(t, server.primingCount.Load(), int64(10))
+	require.Eventually(t, func() bool {
+		size, _ := client.pool.Reserve(2*warmConnectionCount, math.MaxInt)
+		return size.OpenCount == 2*warmConnectionCount
+	}, testTimeout, pollInterval)
+	assert.GreaterOrEqual(t, server.primingCount.Load(), int64(2*warmConnectionCount))
+}
+
+func TestWarmConnectionsHaveHadARequest(t *testing.T) {
+	t.Parallel()
+	server, _ := startLocalServer(t, false)
+	require.Eventually(t, func() bool { return server.primingCount.Load() >= warmConnectionCount }, testTimeout, pollInterval)
+}
+
+func TestDialsHaveABudget(t *testing.T) {
+	t.Parallel()
+	_, client := startLocalServer(t, false)
+	client.link.mutex.Lock()
+	defer client.link.mutex.Unlock()
+	client.maxStripeCount, client.peakCount = 1000, 1000
+	for range 2 * loadSampleCount {
+		client.link.path.recordLoad(time.Minute)
+	}
+	client.resizePool()
+	require.Zero(t, client.spentDials, "the server is slow")
+	for range 2 * loadSampleCount {
+		client.link.path.recordLoad(0)
+	}
+	for client.spentDials < dialBurst { // Other tests share the budget of the process.
+		client.resizePool()
+	}
+	require.Eventually(t, func() bool { return client.resizePool() >= dialBurst }, testTimeout, pollInterval)
+	assert.InDelta(t, dialBurst, client.spentDials, 0)
+	assert.Equal(t, dialBurst, client.resizePool())
 }
 
 func TestBalancerThatSeparatesStripesFailsNoReply(t *testing.T) {
@@ -287,7 +320,7 @@ func TestShapeStaysWithinItsCost(t *testing.T) {
 		expected     Shape
 	}{
 		{700, 3000, false, Shape{1, 0}}, {700, 0, true, Shape{1, 1}}, {700, 3000, true, Shape{2, 1}}, {700, 8000, true, Shape{3, 2}},
-		{700, 20_000, false, Shape{4, 0}}, {700, 20_000, true, Shape{4, 2}}, {3000, 80_000, true, Shape{15, 4}}, {700, 1e7, false, Shape{16, 0}},
+		{700, 20_000, false, Shape{3, 0}}, {700, 20_000, true, Shape{3, 2}}, {3000, 80_000, true, Shape{12, 4}}, {700, 1e7, false, Shape{16, 0}},
 	} {
 		size := replySize{meanBytes: test.meanBytes, highBytes: 1.5 * test.meanBytes, blockCount: 1}
 		assert.Equal(t, test.expected, selectShape(test.requestBytes, size, test.needsParity), "%+v", test)

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 // stripedReply is the requests for the stripes of one reply.
@@ -14,8 +16,6 @@ type stripedReply struct {
 	*assembler
 	server  *Server
 	request *Request
-	// neededCount is its part of that of server.
-	neededCount int
 	// lateCount counts the stripes that show a loss.
 	lateCount, remainingCount atomic.Int64
 	// hasNewConnection is true if the time of the reply may include the handshake of a proxy.
@@ -23,9 +23,9 @@ type stripedReply struct {
 }
 
 // sendStripes returns errNotJoined if the request must be sent whole.
-func (s *Server) sendStripes(ctx context.Context, request *Request, first reference, neededCount int) (*http.Response, error) {
+func (s *Server) sendStripes(ctx context.Context, request *Request, first reference) (*http.Response, error) {
 	stripeContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	r := &stripedReply{assembler: newAssembler(first.shape, cancel), server: s, request: request, neededCount: neededCount}
+	r := &stripedReply{assembler: newAssembler(first.shape, cancel), server: s, request: request}
 	stopAbort := context.AfterFunc(ctx, func() { r.abort(context.Cause(ctx)) })
 	startTime := time.Now()
 	r.remainingCount.Store(int64(first.shape.countStripes()))
@@ -53,6 +53,9 @@ func (s *Server) sendStripes(ctx context.Context, request *Request, first refere
 	}
 	if err != nil {
 		return nil, err
+	}
+	if s.maxStripeCount > 0 { // The share shrinks as further clients arrive.
+		s.maxStripeCount = parseMaxStripeCount(header)
 	}
 	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: r.assembler}, nil
 }
@@ -90,7 +93,7 @@ func (r *stripedReply) receiveStripe(ctx context.Context, asked reference) {
 	isLate := lateness > l.path.getLossDelay() && connection.isReused
 	shouldReplace := isLate && l.path.withdrawReplacement()
 	l.mutex.Unlock()
-	if isLate {
+	if isLate && mayHaveLoss(rawconn.InspectPath(connection.socket)) {
 		r.lateCount.Add(1)
 	}
 	if shouldReplace {
@@ -107,7 +110,6 @@ func (r *stripedReply) recordOutcome() {
 	l := r.server.link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	r.server.neededCount -= r.neededCount
 	if r.isSplit {
 		r.server.distrust()
 	}
@@ -115,7 +117,7 @@ func (r *stripedReply) recordOutcome() {
 		return
 	}
 	r.lateTimer.Stop()
-	l.size.addSample(r.request.Weight, r.byteCount, r.blockCount)
+	l.size.addSample(r.request.MaxBytes, r.byteCount, r.blockCount)
 	if r.lateCount.Load() > 0 && r.shape.getShardBytes(r.byteCount) <= maxStripeBytes { // A larger stripe can wait for slow start.
 		l.path.recordLateStripe()
 	}

@@ -45,8 +45,11 @@ func (t *Table) recordProbe(clientID string) int {
 		return 0
 	}
 	t.probeTimeByClient[clientID] = time.Now()
-	return t.maxStripeCount / len(t.probeTimeByClient)
+	return t.computeShare()
 }
+
+// computeShare requires the mutex.
+func (t *Table) computeShare() int { return t.maxStripeCount / max(len(t.probeTimeByClient), 1) }
 
 func generateID() string { return strconv.FormatUint(rand.Uint64(), 36) }
 
@@ -106,6 +109,7 @@ func (t *Table) findReply(request *http.Request, asked reference) *sharedReply {
 	reply, isFound := t.replyByKey[key]
 	if !isFound {
 		reply = newSharedReply(request.Context(), asked)
+		reply.header.Set(maxStripeCountHeader, strconv.Itoa(t.computeShare()))
 		t.replyByKey[key] = reply
 		context.AfterFunc(reply.ctx, func() { t.endReply(key) })
 	}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 // wholeReply measures a reply without stripes.
@@ -14,15 +16,13 @@ type wholeReply struct {
 	server  *Server
 	content io.ReadCloser
 	request *Request
-	// neededCount is its part of that of server.
-	neededCount int
-	hasEOF      bool
+	hasEOF  bool
 }
 
-func (s *Server) sendWhole(ctx context.Context, request *Request, neededCount int) (*http.Response, error) {
+func (s *Server) sendWhole(ctx context.Context, request *Request) (*http.Response, error) {
 	var connection usedConnection
 	response, err := request.PostWhole(connection.trace(ctx))
-	reply := &wholeReply{server: s, request: request, neededCount: neededCount}
+	reply := &wholeReply{server: s, request: request}
 	reply.wholeOutcome = wholeOutcome{
 		socket: connection.socket, isReused: connection.isReused, headerDelay: time.Since(connection.sendTime), isAnswered: err == nil,
 	}
@@ -39,12 +39,8 @@ func (r *wholeReply) Read(buffer []byte) (length int, err error) {
 	length, err = r.content.Read(buffer)
 	wait := time.Since(startTime)
 	// The header leaves with the first write. HTTP/2 and TLS can hold back the start of a later one, which then shows only if it is overdue.
-	isInsideWrite, interval := r.byteCount == 0 || r.request.IsInsideWrite(), r.server.link.maxWriteInterval
-	if isInsideWrite || wait > interval+minLossDelay {
-		r.longestPause = max(r.longestPause, wait)
-	}
-	if !isInsideWrite {
-		wait -= interval
+	if r.byteCount > 0 && !r.request.IsInsideWrite() {
+		wait -= r.server.link.maxWriteInterval
 	}
 	r.longestDelay = max(r.longestDelay, wait)
 	r.byteCount += length
@@ -58,15 +54,18 @@ func (r *wholeReply) Close() error {
 }
 
 func (r *wholeReply) recordOutcome() {
-	if r.request.Weight == 0 {
-		return
-	}
+	r.path = rawconn.InspectPath(r.socket)
 	l := r.server.link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	r.server.neededCount -= r.neededCount
+	if r.path.MinRoundTrip > 0 {
+		l.path.isDistant = r.path.MinRoundTrip >= minRoundTrip
+	}
+	if r.request.MaxBytes == 0 {
+		return
+	}
 	if r.hasEOF {
-		l.size.addSample(r.request.Weight, r.byteCount, 1)
+		l.size.addSample(r.request.MaxBytes, r.byteCount, 1)
 	}
 	if r.socket != nil {
 		l.path.recordWholeReply(r.wholeOutcome, &r.server.isolation, time.Now())

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -26,12 +27,7 @@ func newGatewayCommand() *cobra.Command {
 		Annotations: map[string]string{serverAnnotation: ""},
 		RunE: func(command *cobra.Command, _ []string) error {
 			files := daemon.FileSet{}
-			settings, err := config.LoadGateway(files.Add(configPath))
-			if err != nil {
-				return err
-			}
-			settings.Listen = cmp.Or(listen, settings.Listen)
-			opened, err := gateway.New(settings, registry.Open, getVersion(), command.ErrOrStderr())
+			opened, err := openGateway(command, files.Add(configPath), listen)
 			if err != nil {
 				return err
 			}
@@ -39,7 +35,7 @@ func newGatewayCommand() *cobra.Command {
 			if command.Flags().Changed("print-sources") {
 				return opened.WriteEngineSources(command.OutOrStdout(), publicURLs...)
 			}
-			return opened.Run(command.Context(), configPath, files)
+			return opened.Run(command.Context(), configPath, files, net.Listen)
 		},
 	}
 	flags := command.Flags()
@@ -50,4 +46,14 @@ func newGatewayCommand() *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	cobra.CheckErr(command.MarkFlagFilename("config", "yaml", "yml"))
 	return command
+}
+
+// openGateway opens the gateway that configPath describes. listenAddress, unless it is empty, replaces the configured one.
+func openGateway(command *cobra.Command, configPath, listenAddress string) (*gateway.Gateway, error) {
+	settings, err := config.LoadGateway(configPath)
+	if err != nil {
+		return nil, err
+	}
+	settings.Listen = cmp.Or(listenAddress, settings.Listen)
+	return gateway.New(settings, registry.Open, getVersion(), command.ErrOrStderr())
 }

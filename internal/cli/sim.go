@@ -20,7 +20,7 @@ func newSimCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newSimSourceCommand(), newSimConfigCommand(), newSimBalancerCommand(), newSimProxyCommand(),
+	command.AddCommand(newSimSourceCommand(), newSimConfigCommand(), newSimBalancerCommand(), newSimProxyCommand(), newSimGatewayCommand(),
 		newSimFaultCommand(), newSimChangeCommand(), newSimLinkCommand(), newSimCountersCommand())
 	return command
 }

@@ -102,7 +102,8 @@ func (g *Gateway) Close() { g.current.Load().close(nil) }
 // Run serves on the configured address until ctx is done, then drains. It reloads the file at configPath, whose content before
 // New is in files. It changes settings of the whole process: the garbage collector's, the handling of SIGPIPE and SIGHUP, and
 // the core dump limit.
-func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileSet) (err error) {
+// listen is net.Listen, or in the simulator its equivalent with an emulated link.
+func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileSet, listen func(network, address string) (net.Listener, error)) (err error) {
 	if err := daemon.DisableCoreDumps(); err != nil {
 		return fmt.Errorf("disable core dumps: %w", err)
 	}
@@ -123,7 +124,7 @@ func (g *Gateway) Run(ctx context.Context, configPath string, files daemon.FileS
 		return err
 	}
 	defer stopDebugServer()
-	listener, err := net.Listen("tcp", first.settings.Listen)
+	listener, err := listen("tcp", first.settings.Listen)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 		panic(http.ListenAndServe(os.Args[len(os.Args)-1], http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			fmt.Fprint(writer, os.Getpid())
 		})))
-	case "sim", "demo":
+	case "sim", "demo", "gateway":
 		os.Exit(cli.Execute())
 	default:
 		m.Run()
@@ -59,6 +59,31 @@ func postText(t *testing.T, url, body string) string {
 func isListening(address string) bool {
 	connection, err := net.Dial("tcp", address)
 	return err == nil && connection.Close() == nil
+}
+
+func TestLinkOfAGatewayCountsItsRepliesInEitherProcess(t *testing.T) {
+	for _, embedsLinks := range []bool{false, true} {
+		t.Run(fmt.Sprintf("embed_links=%t", embedsLinks), func(t *testing.T) {
+			sources := resolveSources(t, nil)
+			require.NoError(t, sources.AssignSites(federation.Sites{Count: 1, EmbedsLinks: embedsLinks}))
+			running, err := cluster.Start(t.Context(), cluster.Options{Federation: sources})
+			require.NoError(t, err)
+			defer running.Close()
+			gateway := running.Gateways[0]
+			assert.Equal(t, embedsLinks, gateway.GetPID() == gateway.Proxy.GetPID())
+
+			settings, err := gateway.LinkAdmin.GetLink(t.Context())
+			require.NoError(t, err)
+			assert.Equal(t, sources.Sources[0].Link.RoundTrip, settings.RoundTrip)
+			before, err := gateway.LinkAdmin.GetCounters(t.Context())
+			require.NoError(t, err)
+			body := postText(t, gateway.Proxy.GetURL()+"/"+sources.Sources[0].Name+"/describe", "{}")
+			assert.Contains(t, body, "custodian")
+			after, err := gateway.LinkAdmin.GetCounters(t.Context())
+			require.NoError(t, err)
+			assert.Greater(t, after.Bytes, before.Bytes)
+		})
+	}
 }
 
 func TestNodesCanBeKilledRestartedAndPaused(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 // Gateway is one replica of a site.
 type Gateway struct {
 	*Process
-	// Proxy is the emulated WAN in front of it. One process lacks the file descriptors for the links of a large fleet.
+	// Proxy runs the emulated WAN in front of it. With Sites.EmbedsLinks it is the gateway's own process.
 	Proxy     *Process
 	LinkAdmin *admin.Client
 }
@@ -76,23 +76,28 @@ func (c *Cluster) addSite(ctx context.Context, number int) ([]map[string]any, er
 
 func (c *Cluster) addGateway(ctx context.Context, name, configPath string, siteLink link.Settings) (*Gateway, error) {
 	reserveAddress := func() string { return c.ports.ReserveAddress(ctx, ports.AnyLoopbackAddress) }
-	address, proxyAddress, adminAddress := reserveAddress(), reserveAddress(), reserveAddress()
+	address, adminAddress := reserveAddress(), reserveAddress()
 	linkText, err := yaml.Marshal(siteLink)
 	if err := cmp.Or(err, c.ports.Err); err != nil {
 		return nil, err
 	}
 	added := &Gateway{LinkAdmin: admin.NewClient(adminAddress)}
-	added.Process = c.addProcess(name, address, c.options.EngineBinary, "gateway", "--config", configPath)
-	added.environment = append(added.environment, c.options.EngineEnvironment...)
-	if c.options.EngineMaxProcs > 0 {
-		added.environment = append(added.environment, formatMaxProcs(c.options.EngineMaxProcs))
+	linkArguments := []string{"--link", string(linkText), "--admin-listen", adminAddress}
+	if c.options.Federation.Sites.EmbedsLinks {
+		added.Process = c.addProcess(name, address, append([]string{c.options.EngineBinary, "sim", "gateway", "--config", configPath}, linkArguments...)...)
+		added.Proxy = added.Process
+	} else {
+		added.Process = c.addProcess(name, address, c.options.EngineBinary, "gateway", "--config", configPath)
+		added.Proxy = c.addProcess(name+"-proxy", reserveAddress(), append([]string{c.options.Binary, "sim", "proxy", address}, linkArguments...)...)
+		added.Proxy.environment = []string{formatMaxProcs(max(runtime.GOMAXPROCS(0)/c.options.Federation.Sites.Count, 1))}
+		added.Proxy.readinessURL = "http://" + adminAddress + admin.CountersPath
 	}
-	added.Proxy = c.addProcess(name+"-proxy", proxyAddress,
-		c.options.Binary, "sim", "proxy", address, "--link", string(linkText), "--admin-listen", adminAddress)
-	added.Proxy.environment = []string{formatMaxProcs(max(runtime.GOMAXPROCS(0)/c.options.Federation.Sites.Count, 1))}
-	added.Proxy.readinessURL = "http://" + adminAddress + admin.CountersPath
+	added.environment = append(added.environment, c.options.EngineEnvironment...)
+	if coreCount := cmp.Or(int(c.options.Federation.Sites.CoreCount), c.options.EngineMaxProcs); coreCount > 0 {
+		added.environment = append(added.environment, formatMaxProcs(coreCount))
+	}
 	c.Gateways = append(c.Gateways, added)
-	return added, nil
+	return added, c.ports.Err
 }
 
 // ListSiteLinkClients returns the admin client of the link in front of each gateway.

@@ -16,6 +16,11 @@ type Sites struct {
 	Count int `yaml:"count,omitempty"`
 	// ReplicaCount is the number of gateways at each site. Zero means one.
 	ReplicaCount int `yaml:"replicas,omitempty"`
+	// CoreCount is the GOMAXPROCS of each gateway. Zero means that of the nodes.
+	CoreCount uint `yaml:"cores,omitempty"`
+	// EmbedsLinks runs each link in its gateway's process instead of in a proxy, which halves the sockets of a connection. The link's
+	// CPU time then counts as the gateway's, and a fault of the gateway stops its link too. Use it for fleets that fill the machine.
+	EmbedsLinks bool `yaml:"embed_links,omitempty"`
 	// Gateway holds top-level keys of the gateways' configuration.
 	Gateway map[string]any `yaml:"gateway,omitempty"`
 }

@@ -18,6 +18,11 @@ const readHeaderTimeout = 10 * time.Second
 func Serve(ctx context.Context, listener *link.Listener, adminListener net.Listener, target string) error {
 	defer listener.Close()
 	go listener.Forward(ctx, target)
+	return ServeAdmin(ctx, listener, adminListener)
+}
+
+// ServeAdmin serves the settings and the counters of listener's link on adminListener until ctx is done.
+func ServeAdmin(ctx context.Context, listener *link.Listener, adminListener net.Listener) error {
 	mux := admin.NewLinkMux(listener, func() admin.Counters { return admin.Counters{} })
 	return httpserve.ServeUntilDone(ctx, &http.Server{Handler: mux, ReadHeaderTimeout: readHeaderTimeout}, adminListener)
 }

@@ -26,6 +26,8 @@ const (
 	checkpointRows  = 10_000
 	seekConcurrency = 32
 	seekRetryDelay  = 200 * time.Millisecond
+	// restartConcurrency leaves a large fleet the CPU time to reconnect to each node while the next ones start.
+	restartConcurrency = 20
 )
 
 // position is a token with what it stands for. The token of a first page is empty.
@@ -69,6 +71,7 @@ func (d *driver) seekStarts(ctx context.Context, walks []*walk) error {
 	}
 	// Fresh nodes have seen no token, and keep neither the peak memory of the seek nor its latency estimates.
 	var restarts errgroup.Group
+	restarts.SetLimit(restartConcurrency)
 	for _, engine := range d.target.Cluster.Engines {
 		restarts.Go(func() error { return engine.Restart(ctx) })
 	}

@@ -1,6 +1,11 @@
 package scheduler
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
 
 // LargeReplyBytes is the size from which the transfer of a reply takes noticeable time and buffers.
 const LargeReplyBytes = 32 << 10
@@ -46,7 +51,8 @@ type Call struct {
 	IsLocal bool
 	// IsLastAttempt forbids retries and hedges, because the read is one attempt of another node's read.
 	IsLastAttempt bool
-	// IsSheddable makes the refusal of a saturated gateway final, because the read belongs to a page that its client can repeat.
+	// IsSheddable says that the read belongs to a page that its client can repeat. The refusal of an overloaded gateway is then final, and
+	// pauses no other read.
 	IsSheddable bool
 	// IsContinuation asks for the permit of a further request of an attempt in flight, which needs only the request rate.
 	IsContinuation bool
@@ -58,6 +64,11 @@ type Call struct {
 
 // IsBulk reports whether the read yields to pages.
 func (c *Call) IsBulk() bool { return c.Class != ClassPage }
+
+func (c *Call) isShedBy(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return c.IsSheddable && isFailure && source.IsGatewayOverload(failure.Code, failure.Detail)
+}
 
 func (c *Call) expectsLargeReply() bool {
 	return c.ExpectedBytes >= LargeReplyBytes || c.ExpectedBytes == 0 && c.IsBulk()

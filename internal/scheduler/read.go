@@ -138,12 +138,11 @@ func (r *read) fail(err error) {
 // the delay, because the queue applies it to all reads.
 func (r *read) planRetry(err error) (time.Duration, bool) {
 	failure, isTransient := getTransientFailure(err)
-	if !isTransient || r.call.IsLastAttempt {
+	if !isTransient || r.call.IsLastAttempt || r.call.isShedBy(err) {
 		return 0, false
 	}
 	if failure.IsGatewaySaturation() {
-		r.retryCount++
-		if r.call.IsSheddable || r.retryCount > maxRetryCount {
+		if r.retryCount++; r.retryCount > maxRetryCount {
 			return 0, false
 		}
 		return firstPause<<(r.retryCount-1) + rand.N(firstPause), true

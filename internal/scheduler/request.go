@@ -69,7 +69,9 @@ func (r *request) finish(ctx context.Context, value any, err error) result {
 	r.mutex.Unlock()
 
 	observed.firstByteDelay = max(observed.firstByteDelay, time.Microsecond)
-	observed.failure, _ = errors.AsType[*source.Error](err)
+	if !r.read.call.isShedBy(err) {
+		observed.failure, _ = errors.AsType[*source.Error](err)
+	}
 	if err == nil {
 		p.metrics.latency.Observe(duration.Seconds())
 		p.selectEstimator(r.read.call).AddSample(duration)

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -47,6 +48,7 @@ type bodyReader struct {
 type gatedReader struct {
 	done         <-chan struct{}
 	monitor      source.Monitor
+	waitingCount *atomic.Int64
 	body         io.Reader
 	byteCount    int64
 	maxByteCount int64
@@ -71,8 +73,10 @@ var (
 var errBodyTooLarge = errors.New("body exceeds its limit")
 
 // open prepares to read response, of which at most maxBytes may cross the network. close must follow.
-func (b *bodyReader) open(ctx context.Context, response *http.Response, maxBytes int64, memory source.MemoryAccount) error {
-	*b = bodyReader{network: gatedReader{done: ctx.Done(), monitor: source.GetMonitor(ctx), body: response.Body, maxByteCount: maxBytes}}
+func (b *bodyReader) open(ctx context.Context, response *http.Response, maxBytes int64, limits *replyLimits) error {
+	*b = bodyReader{network: gatedReader{
+		done: ctx.Done(), monitor: source.GetMonitor(ctx), waitingCount: limits.waitingCount, body: response.Body, maxByteCount: maxBytes,
+	}}
 	b.decoded = &b.network
 	if response.ContentLength > maxBytes {
 		return b.classifyError(errBodyTooLarge)
@@ -81,7 +85,7 @@ func (b *bodyReader) open(ctx context.Context, response *http.Response, maxBytes
 	case "", "identity":
 		return nil
 	case "gzip", "x-gzip", "zstd":
-		return b.openDecoder(encoding == "zstd", memory)
+		return b.openDecoder(encoding == "zstd", limits.memory)
 	default:
 		return source.Errorf(api.SourceInvalidResponse, "the reply's Content-Encoding is neither gzip nor zstd")
 	}
@@ -206,6 +210,10 @@ func (g *gatedReader) acquireSlotIf(isLarge bool) error {
 func (g *gatedReader) waitForSlot() error {
 	resumeTimeout := g.monitor.SuspendTimeout()
 	defer resumeTimeout()
+	if g.waitingCount != nil {
+		g.waitingCount.Add(1)
+		defer g.waitingCount.Add(-1)
+	}
 	select {
 	case parseGate <- struct{}{}:
 		return nil

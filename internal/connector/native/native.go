@@ -39,8 +39,12 @@ type connector struct {
 	capabilities        source.Capabilities
 	searchURL, countURL *url.URL
 	// meanRowBytes is a moving average that predicts the size of a reply.
-	meanRowBytes atomic.Int64
+	meanRowBytes      atomic.Int64
+	waitingReplyCount atomic.Int64
 }
+
+// CountWaitingReplies implements source.BacklogCounter.
+func (c *connector) CountWaitingReplies() int { return int(c.waitingReplyCount.Load()) }
 
 // Open validates the settings of a native source and returns its connector.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
@@ -155,6 +159,7 @@ func (c *connector) search(ctx context.Context, request *searchRequest, yield fu
 		maxRowBytes:       c.capabilities.MaxRowBytes,
 		oversizedRowBytes: min(oversizedRowFactor*c.capabilities.MaxRowBytes, maxOversizedRowBytes),
 		memory:            request.Memory,
+		waitingCount:      &c.waitingReplyCount,
 		maxCursorBytes:    c.capabilities.MaxCursorBytes,
 		hasRowCursors:     c.capabilities.CursorType == source.CursorKeyset && request.ids == nil,
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -40,6 +41,8 @@ type replyLimits struct {
 	oversizedRowBytes int
 	// memory, if set, is charged for the buffers that exceed the small window.
 	memory source.MemoryAccount
+	// waitingCount, if set, counts the reply while it waits for a slot of parseGate.
+	waitingCount *atomic.Int64
 }
 
 // searchReply is what remains of a reply once its rows have been yielded.
@@ -80,7 +83,7 @@ func parseSearchReply(ctx context.Context, response *http.Response, limits reply
 		overheadBudget += limits.maxRowCount * limits.maxCursorBytes * maxCursorExpansion
 	}
 	maxBytes := int64(limits.maxRowCount)*int64(limits.maxRowBytes) + int64(limits.oversizedRowBytes) + 2*int64(overheadBudget)
-	if err := p.body.open(ctx, response, maxBytes, limits.memory); err != nil {
+	if err := p.body.open(ctx, response, maxBytes, &limits); err != nil {
 		return searchReply{}, err
 	}
 	p.replyLimits = limits

@@ -102,7 +102,8 @@ func (x *exchange) execute(ctx context.Context, member *Member) (err error) {
 		x.request.Streams = append(x.request.Streams, open.reader.buildStream(filters.add(options.Definition)))
 	}
 	x.request.Filters, x.sendTime = filters.filters, time.Now()
-	if err = x.send(ctx, member.Client); x.needsReplay(ctx, err) {
+	err = x.send(ctx, member.Client)
+	for replayCount := 0; replayCount < maxReplayCount && x.needsReplay(ctx, err); replayCount++ {
 		x.prepareReplay()
 		err = x.send(ctx, member.Client)
 	}

@@ -12,8 +12,11 @@ import (
 )
 
 // A request for the remainder of a reply starts new iterators, whose batches differ from those of the whole reply, and a token
-// depends on them. So the request of a page whose reply was cut is sent once more as it was, and the batches that have arrived
+// depends on them. So the request of a page whose reply was cut is sent again as it was, and the batches that have arrived
 // are skipped. Only a stream whose source has changed meanwhile then needs a request for its remainder.
+
+// maxReplayCount bounds those requests. A link that cuts every reply then still makes progress, by requests for the remainder.
+const maxReplayCount = 3
 
 // replayedStream is the progress of a stream through the batches that it has already received.
 type replayedStream struct {

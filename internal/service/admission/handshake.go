@@ -55,11 +55,11 @@ func (g *Gate) waitForHandshake(ctx context.Context, host string) error {
 
 // getHandshakeLimiter returns nil while the node has CPU to spare.
 func (g *Gate) getHandshakeLimiter(host string) *rate.Limiter {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if !g.isProbing || g.queue.waiters.Len() == 0 && !g.isShedding && g.controller.getCurrentLag(time.Now()) <= standingLag {
+	if !g.IsBusy() {
 		return nil
 	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	limiter, isKnown := g.handshakeLimiters.Get(host)
 	if !isKnown {
 		coreCount := runtime.GOMAXPROCS(0)

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -27,13 +28,16 @@ var ErrCostlySource = fmt.Errorf("a source of the request is costly: %w", ErrOve
 // SourceLoad is the CPU time that one class of the streams of one source takes at a gateway. The mutex of the Gate guards it.
 type SourceLoad struct {
 	SourceName string
+	// CountBacklog returns the number of replies of the source that wait outside the run queue, where they cause no lag. It may be nil.
+	CountBacklog func() int
 	account
+	// activeCount counts the streams that were admitted and have not ended.
+	activeCount int
 }
 
-// StreamCost is the CPU time of a stream that has ended.
-type StreamCost struct {
-	Load *SourceLoad
-	Cost time.Duration
+// isBacklogged leaves a few clients unrefused, as the queue does.
+func (l *SourceLoad) isBacklogged() bool {
+	return l.activeCount > minShedCount && l.CountBacklog != nil && l.CountBacklog() > l.activeCount/2
 }
 
 // DrawRank returns the positive rank of an admitted page of callerID. It is uniform up to the caller's usage in microseconds, so the
@@ -47,16 +51,28 @@ func (g *Gate) DrawRank(callerID string) uint64 {
 
 // AdmitSiteRequest is Admit for a request with a stream for each of loads. The requests for a costly source count as a caller of their
 // own, so they get no more CPU time than all others together. A refusal is not delayed, because a node does not repeat it at once.
+// Unless it fails, the caller calls EndStream for each of loads.
 func (g *Gate) AdmitSiteRequest(ctx context.Context, rank uint64, loads []*SourceLoad) error {
-	callerID, cost := g.classifySiteRequest(loads)
-	err := g.waitForDecision(ctx, callerID, &waiter{cost: cost, rank: rank})
-	if err == ErrOverloaded && callerID != sharedCallerID { //nolint:errorlint // waitForDecision does not wrap it.
+	callerID, cost, isBacklogged := g.classifySiteRequest(loads)
+	if isBacklogged && rank > 0 {
+		g.metrics.refusals.Inc()
 		return ErrCostlySource
 	}
-	return err
+	if err := g.waitForDecision(ctx, callerID, &waiter{cost: cost, rank: rank}); err != nil {
+		if callerID != sharedCallerID && errors.Is(err, ErrOverloaded) {
+			return ErrCostlySource
+		}
+		return err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, load := range loads {
+		load.activeCount++
+	}
+	return nil
 }
 
-func (g *Gate) classifySiteRequest(loads []*SourceLoad) (callerID string, cost time.Duration) {
+func (g *Gate) classifySiteRequest(loads []*SourceLoad) (callerID string, cost time.Duration, isBacklogged bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
@@ -64,21 +80,30 @@ func (g *Gate) classifySiteRequest(loads []*SourceLoad) (callerID string, cost t
 	costlyName := ""
 	for _, load := range loads {
 		cost += max(load.estimatedCost, sourceRequestCost)
+		isBacklogged = isBacklogged || load.isBacklogged()
 		if usage := load.getUsage(now); usage > maxUsage {
 			costlyName, maxUsage = load.SourceName, usage
 		}
 	}
-	return sharedCallerID + costlyName, min(cost, maxCost)
+	return sharedCallerID + costlyName, min(cost, maxCost), isBacklogged
 }
 
-// RecordStreamCosts reports the streams of a site request that has ended.
-func (g *Gate) RecordStreamCosts(costs []StreamCost) {
+// EndStream reports the CPU time of an admitted stream of load. cost is zero if the stream has not run.
+func (g *Gate) EndStream(load *SourceLoad, cost time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	now := time.Now()
-	for _, ended := range costs {
-		ended.Load.recordCost(ended.Cost)
-		ended.Load.usage = ended.Load.getUsage(now) + ended.Cost.Seconds()
-		g.allSources.usage = g.allSources.getUsage(now) + ended.Cost.Seconds()
+	if load.activeCount--; cost == 0 {
+		return
 	}
+	now := time.Now()
+	load.recordCost(cost)
+	load.usage = load.getUsage(now) + cost.Seconds()
+	g.allSources.usage = g.allSources.getUsage(now) + cost.Seconds()
+}
+
+// IsBusy reports whether requests wait for the CPU or are being refused.
+func (g *Gate) IsBusy() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isProbing && (g.queue.waiters.Len() > 0 || g.isShedding || g.controller.getCurrentLag(time.Now()) > standingLag)
 }

@@ -19,7 +19,7 @@ func (n *simulatedNode) offerSiteLoad(load *SourceLoad, cost time.Duration, rate
 			err := n.gate.AdmitSiteRequest(context.Background(), rank, []*SourceLoad{load})
 			if err == nil {
 				n.runWork(cost)
-				n.gate.RecordStreamCosts([]StreamCost{{load, cost}})
+				n.gate.EndStream(load, cost)
 			}
 			if isMeasured {
 				n.mutex.Lock()
@@ -85,5 +85,25 @@ func TestRanksOfALightCallerAreBelowMostOfAHeavyOne(t *testing.T) {
 		}
 		assert.Greater(t, maxHeavyRank, 100*maxLightRank)
 		assert.Positive(t, n.gate.DrawRank("unknown"))
+	})
+}
+
+func TestSourceWhoseRepliesWaitForAProcessorIsRefusedAlone(t *testing.T) {
+	runSimulation(t, func(t *testing.T, n *simulatedNode) {
+		backlog := minShedCount
+		large, small := &SourceLoad{CountBacklog: func() int { return backlog }}, &SourceLoad{CountBacklog: func() int { return 0 }}
+		admit := func(rank uint64, loads ...*SourceLoad) error {
+			return n.gate.AdmitSiteRequest(t.Context(), rank, loads)
+		}
+		for range minShedCount + 1 {
+			require.NoError(t, admit(1, large, small))
+		}
+		require.ErrorIs(t, admit(1, small, large), ErrCostlySource)
+		require.NoError(t, admit(1, small))
+		n.gate.EndStream(large, pageCost)
+		require.NoError(t, admit(1, large))
+		require.NoError(t, admit(0, large))
+		backlog = 0
+		require.NoError(t, admit(1, large))
 	})
 }

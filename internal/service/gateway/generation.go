@@ -63,7 +63,6 @@ func (g *Gateway) openUpstream(
 	entry *config.Source, environment source.Environment, previous *upstream, files daemon.FileSet,
 ) (*upstream, error) {
 	opened := &upstream{name: entry.Name, settingsDigest: entry.ComputeDigest(), environment: environment, files: daemon.FileSet{}}
-	opened.pageLoad.SourceName, opened.bulkLoad.SourceName = entry.Name, entry.Name
 	entry.BeforeFileRead = func(path string) { opened.files.Add(path) }
 	connector, err := g.open(entry, environment)
 	entry.BeforeFileRead = nil
@@ -74,6 +73,10 @@ func (g *Gateway) openUpstream(
 	opened.capabilities, opened.metrics = connector.Capabilities(), g.metrics.bindSource(entry.Name)
 	opened.policy = scheduler.New(entry, environment, g.policyMetrics)
 	opened.policy.AdoptConnectionLimit(connector)
+	opened.pageLoad.SourceName, opened.bulkLoad.SourceName = entry.Name, entry.Name
+	if counter, hasBacklog := source.As[source.BacklogCounter](connector); hasBacklog {
+		opened.pageLoad.CountBacklog = counter.CountWaitingReplies
+	}
 	if previous != nil {
 		opened.policy.InheritQueue(previous.policy)
 	}

@@ -72,9 +72,11 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	if err != nil {
 		return api.NewProblem(api.CodeInvalidRequest, "%v", err)
 	}
-	if err := g.admitSiteRequest(httpRequest.Context(), request, current); err != nil {
+	reply := g.newSiteReply(request, current)
+	if err := reply.admit(httpRequest.Context()); err != nil {
 		return err
 	}
+	defer reply.recordCosts()
 	g.metrics.siteRequests.Inc()
 	host, _, _ := net.SplitHostPort(httpRequest.RemoteAddr)
 	callerID := host + " " + strconv.FormatUint(request.CallerHash, 36)
@@ -84,7 +86,7 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 		return err
 	}
 	defer lease.Release()
-	reply := &siteReply{gateway: g, generation: current, request: request, startTime: time.Now()}
+	reply.startTime = time.Now()
 	reply.ctx, reply.cancel = context.WithCancel(httpRequest.Context())
 	defer reply.cancel()
 	reply.frames = &frameSender{
@@ -96,8 +98,18 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	writer.Header().Set("Content-Type", native.SiteMediaType)
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
 	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))
-	reply.recordCosts()
 	return nil
+}
+
+func (g *Gateway) newSiteReply(request *site.Request, current *generation) *siteReply {
+	reply := &siteReply{gateway: g, generation: current, request: request, streams: make([]siteStream, len(request.Streams))}
+	for index := range reply.streams {
+		asked := &request.Streams[index]
+		reply.streams[index] = siteStream{
+			reply: reply, index: index, asked: asked, upstream: current.upstreamByName[asked.SourceName], format: asked.StreamFormat,
+		}
+	}
+	return reply
 }
 
 // estimateLease returns the class of request, and its memory without and for its first rows.
@@ -120,16 +132,14 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	r.relay = site.NewDispatcher(r.ctx, site.Options{
 		CallerID: callerID, Rank: request.Rank, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger,
 	})
-	r.streams = make([]siteStream, len(request.Streams))
+	// A request that waits for this process would be hedged as if its source were slow.
+	hedgesEarly := request.PageLatency >= minDistantLatency && (r.gateway.gate == nil || !r.gateway.gate.IsBusy())
 	for index := range r.streams {
 		asked, current := &request.Streams[index], &r.streams[index]
-		*current = siteStream{
-			reply: r, index: index, asked: asked, upstream: r.generation.upstreamByName[asked.SourceName], format: asked.StreamFormat,
-		}
 		current.transport = transport{usage: usage, maxRetainedBytes: asked.MaxRetainedBytes, call: scheduler.Call{
 			Caller: callerID, Class: asked.Class, AllowIncomplete: request.AllowIncomplete, HasTimedOut: asked.HasTimedOut,
 		}}
-		if request.PageLatency >= minDistantLatency && asked.Class == scheduler.ClassPage {
+		if hedgesEarly && asked.Class == scheduler.ClassPage {
 			current.call.MinHedgeDelay, current.call.Slack = localHedgeDelay, request.PageLatency-request.Latency
 		}
 		if current.upstream != nil {

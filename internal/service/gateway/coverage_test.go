@@ -72,6 +72,6 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 	}
 	coverage{
 		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber ScopeFetcher ValueLister",
-		local:   "Warmer AccountHolder ConnectionLimiter Diagnoser MemoryAccount Monitor DatasetNamer CursorExpander PushdownExplainer ReadObserver",
+		local:   "Warmer AccountHolder BacklogCounter ConnectionLimiter Diagnoser MemoryAccount Monitor DatasetNamer CursorExpander PushdownExplainer ReadObserver",
 	}.check(t, "package source", names)
 }

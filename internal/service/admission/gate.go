@@ -9,12 +9,12 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 )
@@ -32,7 +32,8 @@ const (
 	shedInterval   = 500 * time.Millisecond
 	shedEndDivisor = 16
 	// A refusal is delayed by about the duration of a page, unless maxDelayedCount others are. An immediate one frees
-	// its client to send the next request, and makes the node look the least busy to a balancer.
+	// its client to send the next request, and makes the node look the least busy to a balancer. But a delayed one holds its connection,
+	// so there is no delay while handshakes wait: a client without a free connection opens one for each request.
 	refusalDelay    = 250 * time.Millisecond
 	maxDelayedCount = 512
 
@@ -67,7 +68,8 @@ type Gate struct {
 	// allSources has the sum of the usages of each SourceLoad.
 	allSources account
 
-	handshakeLimiters *simplelru.LRU[string, *rate.Limiter]
+	handshakeQueues       *simplelru.LRU[string, *handshakeQueue]
+	waitingHandshakeCount atomic.Int64
 
 	isShedding bool
 	// requestCount and refusalCount count from shedStartTime.
@@ -97,7 +99,7 @@ func NewForGateway(registerer prometheus.Registerer) (*Gate, error) {
 
 func newGate(registerer prometheus.Registerer) *Gate {
 	g := &Gate{queue: newQueue(), limits: shedLimits{shedWait, shedInterval, shedEndDivisor}, delaySlots: semaphore.NewWeighted(maxDelayedCount)}
-	g.handshakeLimiters, _ = simplelru.NewLRU[string, *rate.Limiter](maxAddressCount, nil) // It fails only for a size below 1.
+	g.handshakeQueues, _ = simplelru.NewLRU[string, *handshakeQueue](maxAddressCount, nil) // It fails only for a size below 1.
 	g.registerMetrics(registerer)
 	return g
 }
@@ -105,7 +107,7 @@ func newGate(registerer prometheus.Registerer) *Gate {
 // Admit returns nil when a request of callerID may start. Otherwise the error is ErrOverloaded or that of ctx.
 func (g *Gate) Admit(ctx context.Context, callerID string) error {
 	err := g.waitForDecision(ctx, callerID, &waiter{})
-	if errors.Is(err, ErrOverloaded) && g.delaySlots.TryAcquire(1) {
+	if errors.Is(err, ErrOverloaded) && g.waitingHandshakeCount.Load() == 0 && g.delaySlots.TryAcquire(1) {
 		defer g.delaySlots.Release(1)
 		time.Sleep(refusalDelay)
 	}

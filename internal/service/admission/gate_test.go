@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -283,5 +284,39 @@ func TestHandshakesOfOneAddressArePacedOnlyWhileRequestsWait(t *testing.T) {
 		synctest.Wait()
 		assert.Greater(t, measureHandshakes("balancer", 2*ratePerSecond), time.Second)
 		assert.Zero(t, measureHandshakes("health check", 1))
+	})
+}
+
+func TestSheddingGateSlowsTheHandshakesAndHoldsNoConnectionWhileTheyWait(t *testing.T) {
+	runSimulation(t, func(t *testing.T, n *simulatedNode) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		measureRefusal := func() time.Duration {
+			// The gate refuses the oldest waiter, so two later ones displace it.
+			for range minQueueLength {
+				time.AfterFunc(time.Millisecond, func() { _ = n.gate.waitForDecision(ctx, "a", &waiter{cost: time.Hour}) })
+			}
+			startTime := time.Now()
+			require.ErrorIs(t, n.gate.Admit(ctx, "a"), ErrOverloaded)
+			return time.Since(startTime)
+		}
+		n.closeGate(t)
+		n.gate.mutex.Lock()
+		n.gate.isShedding, n.gate.shedStartTime, n.gate.limits.shedInterval = true, time.Now(), time.Hour
+		n.gate.mutex.Unlock()
+		assert.Greater(t, measureRefusal(), refusalDelay)
+
+		var handshakeCount atomic.Int64
+		coreCount := runtime.GOMAXPROCS(0)
+		for range handshakeRate * coreCount {
+			n.tasks.Go(func() {
+				if n.gate.waitForHandshake(ctx, "balancer") == nil {
+					handshakeCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		assert.InDelta(t, (handshakeRate+handshakeBurst)*coreCount/shedHandshakeWeight, handshakeCount.Load(), 2)
+		assert.Equal(t, time.Millisecond, measureRefusal())
 	})
 }

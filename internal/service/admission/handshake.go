@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
@@ -15,6 +16,8 @@ import (
 const (
 	// handshakeRate is the TLS handshakes a second and core of one address while requests wait. With RSA they take about a quarter of the CPU.
 	handshakeRate, handshakeBurst = 150, 32
+	// While the gate sheds, further connections would only bring more refusals, so a handshake counts as shedHandshakeWeight.
+	shedHandshakeWeight = 5
 	// maxHandshakeWait leaves a handshake half of its timeout.
 	maxHandshakeWait = 5 * time.Second
 	maxAddressCount  = 1024
@@ -38,33 +41,47 @@ func (g *Gate) PaceHandshakes(config *tls.Config) *tls.Config {
 	return paced
 }
 
-// waitForHandshake delays a refusal too, because the client would dial again at once.
-func (g *Gate) waitForHandshake(ctx context.Context, host string) error {
-	limiter := g.getHandshakeLimiter(host)
-	if limiter == nil {
-		return nil
-	}
-	waitContext, cancel := context.WithTimeout(ctx, maxHandshakeWait)
-	defer cancel()
-	if limiter.Wait(waitContext) != nil {
-		_ = sleep.For(waitContext, maxHandshakeWait) // The handshake fails either way.
-		return ErrOverloaded
-	}
-	return nil
+// handshakeQueue paces the handshakes of one address. Only the holder of turn waits for limiter, so that the pace of those that already
+// wait changes when the gate begins to shed.
+type handshakeQueue struct {
+	turn    *semaphore.Weighted
+	limiter *rate.Limiter
 }
 
-// getHandshakeLimiter returns nil while the node has CPU to spare.
-func (g *Gate) getHandshakeLimiter(host string) *rate.Limiter {
+// waitForHandshake fails only after maxHandshakeWait, because the client would dial again at once.
+func (g *Gate) waitForHandshake(ctx context.Context, host string) error {
 	if !g.IsBusy() {
 		return nil
 	}
+	g.waitingHandshakeCount.Add(1)
+	defer g.waitingHandshakeCount.Add(-1)
+	waitContext, cancel := context.WithTimeout(ctx, maxHandshakeWait)
+	defer cancel()
+	waiting := g.getHandshakeQueue(host)
+	if waiting.turn.Acquire(waitContext, 1) != nil {
+		return ErrOverloaded
+	}
+	defer waiting.turn.Release(1)
+	return sleep.For(ctx, waiting.limiter.ReserveN(time.Now(), g.getHandshakeWeight()).Delay())
+}
+
+func (g *Gate) getHandshakeWeight() int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	limiter, isKnown := g.handshakeLimiters.Get(host)
+	if g.isProbing && g.isShedding {
+		return shedHandshakeWeight
+	}
+	return 1
+}
+
+func (g *Gate) getHandshakeQueue(host string) *handshakeQueue {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	waiting, isKnown := g.handshakeQueues.Get(host)
 	if !isKnown {
 		coreCount := runtime.GOMAXPROCS(0)
-		limiter = rate.NewLimiter(rate.Limit(handshakeRate*coreCount), handshakeBurst*coreCount)
-		g.handshakeLimiters.Add(host, limiter)
+		waiting = &handshakeQueue{semaphore.NewWeighted(1), rate.NewLimiter(rate.Limit(handshakeRate*coreCount), handshakeBurst*coreCount)}
+		g.handshakeQueues.Add(host, waiting)
 	}
-	return limiter
+	return waiting
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/prefetch"
-	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/query/people"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -70,12 +69,15 @@ type Engine struct {
 	sources         []*boundSource
 	sourcesByName   map[string]*boundSource
 	hasValueListers bool
+	siteCount       int
 }
 
 type boundSource struct {
 	*Source
 	// index is that in Engine.sources.
 	index int
+	// siteNumber is equal for the sources behind one gateway, and zero for a source that is read directly.
+	siteNumber int
 	// noticeGroup is equal for the sources whose api.SourceMatching notices follow equally from their fields, and zero without notices.
 	noticeGroup int
 	// hasOwnNotices is true if a notice has another code than api.SourceMatching.
@@ -88,8 +90,6 @@ type boundSource struct {
 	openCustodiansTime atomic.Int64
 	rowSize            prefetch.RowSize
 	fallbacks          fallbackHistory
-	// member is nil unless the source is behind a gateway.
-	member *site.Member
 }
 
 // canSeekTime reports whether a walk can start the source at any time.
@@ -108,7 +108,6 @@ func New(options Options) (*Engine, error) {
 	var noticeGroups []*source.Capabilities
 	for _, configured := range slices.SortedFunc(slices.Values(options.Sources), func(left, right *Source) int { return cmp.Compare(left.Name, right.Name) }) {
 		bound := &boundSource{Source: configured, capabilities: configured.Connector.Capabilities(), hasTimeRanges: plan.CanSeekTime(configured.Connector)}
-		bound.member = site.FindMember(configured.Connector)
 		bound.valueLister, _ = source.As[source.ValueLister](configured.Connector)
 		engine.hasValueListers = engine.hasValueListers || bound.valueLister != nil
 		bound.hasOwnNotices = slices.ContainsFunc(bound.capabilities.Notices, func(notice source.Notice) bool { return notice.Code != api.SourceMatching })
@@ -117,6 +116,7 @@ func New(options Options) (*Engine, error) {
 		engine.sourcesByName[bound.Name] = bound
 		inputs = append(inputs, plan.Input{Name: bound.Name, Connector: bound.Connector})
 	}
+	engine.siteCount = numberSites(engine.sources)
 	var err error
 	engine.directory, err = token.NewCatalogDirectory(inputs, options.Catalog)
 	if err != nil {

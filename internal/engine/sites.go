@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/fedsearch/fedsearch/internal/engine/site"
@@ -21,27 +22,36 @@ func (r *walkRun) collectFailures() map[int]*source.Error {
 	return failures
 }
 
-// buildSiteShares returns the merge.Options.GetSiteShare of the walk.
-func (w *openedWalk) buildSiteShares() func(index int) float64 {
-	var countByClient map[site.Client]int
-	activeCount := 0
-	for index, bound := range w.sources {
-		if bound == nil || !w.token.State.Sources[index].HasRemainingRows() {
-			continue
-		}
-		if activeCount++; bound.member != nil {
-			if countByClient == nil {
-				countByClient = map[site.Client]int{}
-			}
-			countByClient[bound.member.Client]++
+// numberSites sets the siteNumber of each source behind a gateway, and returns the number of sites.
+func numberSites(sources []*boundSource) int {
+	numberByClient := map[site.Client]int{}
+	for _, bound := range sources {
+		if member := site.FindMember(bound.Connector); member != nil {
+			bound.siteNumber = cmp.Or(numberByClient[member.Client], len(numberByClient)+1)
+			numberByClient[member.Client] = bound.siteNumber
 		}
 	}
-	if countByClient == nil {
+	return len(numberByClient)
+}
+
+// buildSiteShares returns the merge.Options.GetSiteShare of the walk.
+func (w *openedWalk) buildSiteShares() func(index int) float64 {
+	if w.engine.siteCount == 0 {
+		return nil
+	}
+	countBySite, activeCount := make([]int, w.engine.siteCount+1), 0
+	for index, bound := range w.sources {
+		if bound != nil && w.token.State.Sources[index].HasRemainingRows() {
+			countBySite[bound.siteNumber]++
+			activeCount++
+		}
+	}
+	if countBySite[0] == activeCount {
 		return nil
 	}
 	return func(index int) float64 {
-		if bound := w.sources[index]; bound != nil && bound.member != nil {
-			return float64(countByClient[bound.member.Client]) / float64(activeCount)
+		if bound := w.sources[index]; bound != nil && bound.siteNumber > 0 {
+			return float64(countBySite[bound.siteNumber]) / float64(activeCount)
 		}
 		return 0
 	}

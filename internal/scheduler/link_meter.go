@@ -14,6 +14,8 @@ const (
 	boundGrowthFraction = 0.25
 	// pacedFraction of the link's rate lets a queue drain, and leaves gaps below maxGapFraction.
 	pacedFraction = 0.9
+	// peakRateMeter measures over at most maxRateInterval, and remembers a rate until the end of the next peakRatePeriod.
+	maxRateInterval, peakRatePeriod = 4 * time.Second, 30 * time.Second
 )
 
 // linkMeter finds a saturated link by bulk replies that arrive back to back, and bounds the window by their rate. The transfer time of
@@ -25,6 +27,7 @@ type linkMeter struct {
 	boundBytes float64
 	// The rates of the last reply on a saturated link, in bytes a second. They differ by its compression.
 	rowRate, receiveRate float64
+	peak                 peakRateMeter
 }
 
 // recordReply reports whether a reply that ends now has waited for the previous one. targetDelay is the tolerated time to a first byte.
@@ -38,7 +41,13 @@ func (m *linkMeter) recordReply(admitted grant, observed observation, now time.T
 	if float64(observed.receivedBytes-2*LargeReplyBytes) > 2*m.receiveRate*transferTime.Seconds() {
 		m.boundBytes = math.Inf(1)
 	}
-	if transferTime < minToleratedDelay || gap > scale(transferTime, maxGapFraction) {
+	// Where packets are lost each connection is slow. Paced reads would then arrive back to back for ever, on an almost idle link.
+	peakRate := m.peak.recordReply(admitted.time, observed.receivedBytes, now)
+	if peakRate > 2*m.receiveRate {
+		m.boundBytes = math.Inf(1)
+	}
+	isConnectionSlow := 2*float64(observed.receivedBytes) < peakRate*transferTime.Seconds()
+	if transferTime < minToleratedDelay || isConnectionSlow || gap > scale(transferTime, maxGapFraction) {
 		m.backToBackCount = 0
 		m.boundBytes += boundGrowthFraction * replyBytes
 		return false
@@ -59,4 +68,31 @@ func (m *linkMeter) isSaturated() bool {
 // getPacingDelay returns the time for which a reply of byteCount bytes takes a saturated link.
 func (m *linkMeter) getPacingDelay(byteCount int) time.Duration {
 	return scale(time.Second, float64(byteCount)/(pacedFraction*m.rowRate))
+}
+
+// peakRateMeter finds a rate that the link has recently reached with all its connections. It counts only the replies to reads that were
+// sent within an interval, so it never exceeds the link's rate.
+type peakRateMeter struct {
+	intervalStartTime, periodStartTime time.Time
+	intervalBytes                      int64
+	// The peaks of this period and of the one before, in bytes a second.
+	rate, previousRate float64
+}
+
+func (m *peakRateMeter) recordSend(isWindowEmpty bool, now time.Time) {
+	if isWindowEmpty || now.Sub(m.intervalStartTime) > maxRateInterval {
+		m.intervalStartTime, m.intervalBytes = now, 0
+	}
+}
+
+// recordReply returns the peak rate in bytes a second.
+func (m *peakRateMeter) recordReply(sendTime time.Time, receivedBytes int64, now time.Time) float64 {
+	if now.Sub(m.periodStartTime) > peakRatePeriod {
+		m.periodStartTime, m.rate, m.previousRate = now, 0, m.rate
+	}
+	if !sendTime.Before(m.intervalStartTime) && now.After(m.intervalStartTime) {
+		m.intervalBytes += receivedBytes
+		m.rate = max(m.rate, float64(m.intervalBytes)/now.Sub(m.intervalStartTime).Seconds())
+	}
+	return max(m.rate, m.previousRate)
 }

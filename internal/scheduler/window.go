@@ -105,6 +105,7 @@ func (w *window) getDelay(class Class, now time.Time) time.Duration {
 // add puts the bulk read of call in flight, and notes in admitted what is ahead of it.
 func (w *window) add(call *Call, admitted *grant) {
 	admitted.precedingBytes = w.getBulkBytes()
+	w.link.peak.recordSend(admitted.precedingBytes == 0, admitted.time)
 	admitted.isTrivial = call.ExpectedBytes > 0 && call.ExpectedBytes < trivialReplyBytes
 	// A small reply can be much work for the source, as a count is.
 	admitted.byteCount = max(call.ExpectedBytes, LargeReplyBytes)

@@ -111,3 +111,43 @@ func TestSlowFirstReplyOfACountKeepsTheBaselineOfPages(t *testing.T) {
 		assert.Equal(t, roundTrip, p.queue.window.background.pageTarget.baseline)
 	})
 }
+
+// On a lossy link each connection is slow, but several together are not.
+func TestSlowConnectionsAreNotTakenForASlowLink(t *testing.T) {
+	const receivedBytes, burstReadCount, burstCount = 128 << 10, 4, 400
+	const meanBurstInterval, minTransferTime = roundTrip, roundTrip
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPolicy(config.Source{Hedging: config.HedgingOff}, 1)
+			random := rand.New(rand.NewPCG(seed, 1))
+			var reads sync.WaitGroup
+			var mutex sync.Mutex
+			var maxQueueTime time.Duration
+			startRead := func(call Call, transferTime time.Duration) {
+				startTime := time.Now()
+				reads.Go(func() {
+					_, err := Execute(t.Context(), p, call, func(ctx context.Context) (int, error) {
+						mutex.Lock()
+						maxQueueTime = max(maxQueueTime, time.Since(startTime))
+						mutex.Unlock()
+						time.Sleep(roundTrip)
+						source.GetMonitor(ctx).RecordBytes(call.ExpectedBytes / 3)
+						time.Sleep(transferTime)
+						return 0, nil
+					})
+					assert.NoError(t, err)
+				})
+				synctest.Wait()
+			}
+			for range burstCount {
+				startRead(Call{Class: ClassPage, ExpectedBytes: 3 << 10}, 0)
+				for range burstReadCount {
+					startRead(Call{Class: ClassScan, ExpectedBytes: 3 * receivedBytes}, scale(minTransferTime, 1+4*random.Float64()))
+				}
+				time.Sleep(scale(meanBurstInterval, random.ExpFloat64()))
+			}
+			reads.Wait()
+			assert.LessOrEqual(t, maxQueueTime, 4*roundTrip, "seed %d", seed)
+		})
+	}
+}

@@ -135,6 +135,17 @@ first pages. And at 5 Mbit/s two of its pages time out behind the initial window
 On `slow-link-scan-readers`, the window held whole replies, so one always waited on the link. Pacing the reads at 90% of the link's rate took
 the readers' median from 1,105 and 1,721 ms to 678 and 579. Their p99 of 2,510 ms is the initial window.
 
+## Slow connections on a fast link
+On real TCP at 0.3% loss, scans of 15 direct sources took 7.9 s at the median, of which 0.6 s were replies and the rest the owner's queue. Without loss, 17% of the scans of one run waited 1.2 s for one source.
+Each connection was slow, and two replies that happened to arrive back to back made the link meter take that rate for the link's. Beside readers it then paced the reads one at a time, so every later reply confirmed the mistake.
+
+The meter now keeps the highest rate that all connections have recently reached together, and a reply of less than half that rate is no evidence of a full link.
+
+- The first version forgot the peak after 30 s. The median fell to 1.8 s, but one source was caught again when its peak expired, and its queue grew to 8 s. The peak of the previous period now counts too.
+- Sending two reads at once from time to time was rejected unmeasured, since on a link that is really slow each such probe delays a page by a whole reply.
+
+[Where the time goes](where-the-time-goes.md) has the final figures.
+
 ## Seeds 1410 and 852
 On 1410, some slow reply was always in flight, so no drain emptied the window and the baseline stayed stale. The first read after a drain now
 counts as unloaded. On 852 the latency fell by 40 ms, and the old baseline of pages hid a queue of that length. It now follows a large decrease of the

@@ -47,13 +47,20 @@ var foreignConstructs = []struct {
 	{compileConstruct(`(%)\s+\S`), "write a NOT b"},
 	{compileConstruct(`(?i:((?:notnear|before|after)/\d+|w\\\d+|w/n|within\d+))` + wordEndSyntax), proximityHint},
 	{compileConstruct(`(?i:(within\s+\d+\s+words?\s+of))\s`), proximityHint},
+	{compileConstruct(`(?i:((?:next|p|w|pre|near)/(?:one|two|three|four|five|six|seven|eight|nine|ten)|(?:next|p)/\d+|(?:o?near|adj|w)\[\d+\]))` +
+		wordEndSyntax), proximityHint},
+	{compileConstruct(`(?i:(fuzzy|stem|soundex))` + argumentSyntax), "there is no stemming or fuzzy search; " + wildcardHint},
+	{compileConstruct(`(\pL{2,}[!$]\pL{1,2})` + wordEndSyntax), wildcardHint},
 	// KQL
 	{compileConstruct(`(ALL)` + argumentSyntax), "write a b for both terms"},
 	{compileConstruct(`(ANY|WORDS)` + argumentSyntax), eitherHint},
 	{compileConstruct(`(NONE)` + argumentSyntax), "write NOT (a OR b)"},
 	{compileConstruct(`(XRANK)\(`), "results are not ranked, so leave out the boost"},
 	{compileConstruct(`(\(c[:：][cs]\))`), "write AND or OR"},
+	{compileConstruct(`(?i:(phrase))` + argumentSyntax + `|(?i:(string))\("`), `write "a b" for a phrase`},
 	// Lucene and SQL
+	{compileConstruct(`(\*:)[^*\s]`), "write the term alone to search every text field"},
+	{compileConstruct(`(\\b\pL+\\b|\^\pL{2,})` + wordEndSyntax), regexpHint},
 	{compileConstruct(`(?i:(regexp?))\(`), regexpHint},
 	{compileConstruct(`(\pL+\\)\s+\pL`), `write "a b" for a phrase`},
 	{compileConstruct(`(CONTAINS|FREETEXT)\(|\[[^\]]+\]\s+(IS|IN|LIKE|CONTAINS|BETWEEN)\s`), fieldHint},
@@ -67,11 +74,15 @@ var (
 	// regexpPattern finds the "##" of dtSearch before an operator, a class of characters, or an expression between slashes.
 	regexpPattern = regexp.MustCompile(`^##\S*[\\\[{|+*?(]|\\[dws](\{\d|\+)|\\d\\d($|\\d|\W)|\[\^?(0-9|a-z|A-Z)+\]|^/.*\.[*+].*/$`)
 	// fieldOperatorPattern accepts what makes the word before it the name of a field in dtSearch, Relativity, Lexis or SQL.
-	fieldOperatorPattern = regexp.MustCompile(`^(` + argumentSyntax + `|\s+((?i:contains)\s|IS\s+(NOT\s+)?(SET|NULL|LIKE)\b|` +
+	fieldOperatorPattern = regexp.MustCompile(`^(` + argumentSyntax + `|\s+((?i:contains)\s|IS\s+(NOT\s+)?(SET|NULL|EMPTY|LIKE)\b|` +
 		`(NOT\s+)?(IN\s*\(|LIKE\s|BETWEEN\s)))`)
 	// unquotedRegexPattern accepts regex( without its quotes.
 	unquotedRegexPattern = regexp.MustCompile(`^(?i:regexp?)\(`)
-	phonicPattern        = regexp.MustCompile(`^#\pL+$`)
+	// wordOperatorPattern accepts the operators of EBSCO, Oracle Text and translated products that are also words.
+	wordOperatorPattern = regexp.MustCompile(`^([NW]\d{1,2}|NEXT|MINUS|ACCUM|UND|ODER|NICHT|OU|SAUF|ＯＲ|ＡＮＤ|ＮＯＴ)$`)
+	// quotedOperatorPattern finds the operators that dtSearch and Westlaw also apply between quotes.
+	quotedOperatorPattern = regexp.MustCompile(`\S\s+(OR|AND|NOT|(?i:w|pre|near)/\d+|\*)\s+\S|(\pL{2,}~|\pL{2,}%\pL*)(?:\s|$)`)
+	phonicPattern         = regexp.MustCompile(`^#\pL+$`)
 )
 
 // maxConstructBytes bounds the text that a pattern reads for each term.
@@ -97,7 +108,7 @@ func (p *parser) rejectForeignConstruct() error {
 
 // isPlainWord spares most terms the patterns.
 func isPlainWord(word string) bool {
-	return word != "" && !strings.ContainsAny(word, `<~.&%#$=\/+[`)
+	return word != "" && !strings.ContainsAny(word, `<~.&%#$=\/+[!^*`)
 }
 
 func isForeignWord(word string) bool {
@@ -130,12 +141,29 @@ func (p *parser) checkForeignValue(parsed *term, isQuoted bool) error {
 	return nil
 }
 
-// notePhonicSearch adds a note for a term such as #smith, which is a phonic search in dtSearch, and a hashtag elsewhere.
-func (p *parser) notePhonicSearch(current scope, read value) {
+// noteForeignText adds a note for a term that is an operator in another product, and may also be text. #smith is a phonic search in
+// dtSearch, and a hashtag elsewhere.
+func (p *parser) noteForeignText(current scope, read value) {
+	if operator := findTextOperator(read); operator != "" && (read.isQuoted || current.selector.field == "") {
+		p.notes = append(p.notes, operator+" is searched for as text; an operator needs its own spelling outside quotes, "+
+			`as in (a OR b), a NOT b, a NEAR/5 b or trans*`)
+	}
 	if current.selector.field == "" && !read.isQuoted && strings.HasPrefix(read.text, "#") && phonicPattern.MatchString(read.text) {
 		p.notes = append(p.notes, read.text+" is searched for as the word "+read.text[1:]+
 			"; there is no phonic search, so write ? or * for the letters that may differ")
 	}
+}
+
+// findTextOperator returns the part of read that another product takes for an operator, or "".
+func findTextOperator(read value) string {
+	if !read.isQuoted {
+		return wordOperatorPattern.FindString(read.text)
+	}
+	// A phrase in capitals may be a heading.
+	if groups := quotedOperatorPattern.FindStringSubmatch(read.text); groups != nil && strings.ToUpper(read.text) != read.text {
+		return groups[1] + groups[2]
+	}
+	return ""
 }
 
 // isFieldName reports whether one of schemas, or another product, has a field with this name.

@@ -17,7 +17,7 @@ func checkNewQuery(text string, schemas ...Schema) error {
 var foreignQueriesByHint = map[string][]string{
 	`regex("PATTERN")`: {
 		`"##\d{3}-\d{2}-\d{4}"`, `##\d{3}`, `"##app.*ie"`, `text:"##199[0-9]"`, `"\d{3}-\d{2}"`, `text:"[0-9]{3}"`, `\d\d-\d\d`,
-		`/\d{3} \d{2}/`, `text:/ab.*/`, `regexp("a.*b")`, `regex(a.*b)`, `text:regex(a)`,
+		`/\d{3} \d{2}/`, `text:/ab.*/`, `regexp("a.*b")`, `regex(a.*b)`, `text:regex(a)`, `\bapple\b`, "^apple",
 	},
 	"participants:a@b.example": {"mail(a@b.example)", "fraud w/5 MAIL(*@b.example)"},
 	"time>=2002-09-01":         {"date(september 2002)", "DATE(aft 1/1/2020)", "(a OR date(2002))"},
@@ -26,21 +26,22 @@ var foreignQueriesByHint = map[string][]string{
 	"not ranked":               {"apple andany pear", "cat XRANK(cb=100) dog"},
 	"amount>=low":              {"apple w/5 12~~17", "$50..$100"},
 	"a NOT (a W/5 b)":          {"apple NOT w/5 pear"},
-	"no stemming":              {"apply~ w/5 loan"},
+	"no stemming":              {"apply~ w/5 loan", "fuzzy(apple)", "stem(pay)", "soundex(smith)"},
 	"thesaurus":                {"fast&"},
-	"? for one character":      {"ba%%nana", "wom#n", "fraud$3"},
+	"? for one character":      {"ba%%nana", "wom#n", "fraud$3", "wom!n", "colo$r"},
 	`\d for each =`:            {"555-===-===="},
 	"by frequency":             {"atleast5(fraud)"},
 	"letter case":              {"allcaps(aids)"},
 	"word* or":                 {"plural(damages)", "FORMSOF(INFLECTIONAL, drive)"},
 	"PRE/5":                    {"apple +5 pear"},
-	"NEAR/5":                   {"a BEFORE/5 b", `a w\5 b`, "a within 5 words of b"},
+	"NEAR/5":                   {"a BEFORE/5 b", `a w\5 b`, "a within 5 words of b", "a NEXT/3 b", "a P/5 b", "a w/five b", "a NEAR[5] b"},
 	"a NOT b":                  {"apple % pear"},
 	"(a OR b)":                 {"ANY(cat dog)", "NONE(cat dog)", "WORDS(tv television)"},
-	"for a phrase":             {`wire\ transfer`},
+	"for a phrase":             {`wire\ transfer`, "phrase(wire transfer)", `string("a b")`},
+	"every text field":         {"*:apple"},
 	"field:value": {
 		`xfilter(name "a*")`, "TI(smith)", "name contains smith", "(custodian CONTAINS smith)", "text(smith)", "[Custodian] IS SET",
-		"custodian IS NOT NULL", "custodian IN (a, b)", "amount BETWEEN 1 AND 5",
+		"custodian IS NOT NULL", "custodian IS EMPTY", "custodian IN (a, b)", "amount BETWEEN 1 AND 5",
 	},
 }
 
@@ -73,6 +74,19 @@ func TestOrdinaryTextIsNoForeignSyntax(t *testing.T) {
 func TestHashSignBeforeAWordHasANote(t *testing.T) {
 	assert.Contains(t, mustParse(t, "#smith").ListNotes()[0], "no phonic search")
 	assert.Empty(t, mustParse(t, `"#smith" #4711`).ListNotes())
+}
+
+func TestOperatorThatMayBeTextHasANote(t *testing.T) {
+	for text, operator := range map[string]string{
+		`"apple OR pear"`: "OR", `"(a OR b) w/5 c"`: "OR", `"apple w/5 pear"`: "w/5", `"apple * pear"`: "*", `"apply~ loan"`: "apply~",
+		"apple N3 pear": "N3", "apple ODER pear": "ODER", "apple MINUS pear": "MINUS",
+	} {
+		notes := mustParse(t, text).ListNotes()
+		if assert.Len(t, notes, 1, text) {
+			assert.Contains(t, notes[0], operator+" is searched for as text")
+		}
+	}
+	assert.Empty(t, mustParse(t, `"TERMS AND CONDITIONS" "terms or conditions" custodian:W2 "5*3" next`).ListNotes())
 }
 
 func TestFieldOfAnotherProductSuggestsItsEquivalent(t *testing.T) {

@@ -98,7 +98,7 @@ func (p *parser) parseValue(current scope, allowsList bool) (node, error) {
 			return node{}, p.fail(read.offset, "missing value before %c", first)
 		}
 	}
-	p.notePhonicSearch(current, read)
+	p.noteForeignText(current, read)
 	parsed, err := p.addTerm(current, read)
 	if err == nil && p.isNewQuery {
 		err = p.checkForeignValue(parsed, read.isQuoted)

@@ -18,6 +18,10 @@ const (
 // scanControlCharacter notes a letter of any script that quotes the values on both sides of the control character at start.
 func (s *scanner) scanControlCharacter(start int) int {
 	s.noteLetterDelimiter(s.text[:start], s.text[start+1:])
+	// In ISO 2709, which MARC uses, the code of a subfield follows the unit separator.
+	if s.text[start] == 0x1f {
+		s.addCodeBreak(start + 1)
+	}
 	return 1
 }
 

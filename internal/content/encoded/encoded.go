@@ -94,6 +94,7 @@ func findAlternatives(text string, depth int, remaining *limits) []reading.Alter
 	s.scanEscapes()
 	s.scanLinks()
 	s.scanRecords()
+	s.scanInterruptions()
 	if depth > 0 && !s.isASCII {
 		s.scanCharacterPairs()
 	}

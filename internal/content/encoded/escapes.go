@@ -6,6 +6,7 @@ import (
 	"mime"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -23,9 +24,13 @@ const maxTagBytes = 2 << 10
 
 var (
 	referencePattern     = regexp.MustCompile(`^&#?\w{1,32};`)
-	terminalStylePattern = regexp.MustCompile(`^\x1b\[[\d;]{0,64}[mK]`)
+	terminalStylePattern = regexp.MustCompile(`^(?:\x1b|\^\[)(?:\[[\d;?]{0,64}[A-Za-z]|[&(*)][a-z]?(?:[\d.+-]{1,8}[a-z]){0,8}[\d.+-]{0,8}[A-Z]|[A-Z])`)
 	encodedWordsPattern  = regexp.MustCompile(`^=\?[^?\s]+\?[BbQq]\?[^?]*\?=(\s+=\?[^?\s]+\?[BbQq]\?[^?]*\?=)*`)
 	tagNamePattern       = regexp.MustCompile(`^</?([a-zA-Z][\w.-]{0,32}(?::[a-zA-Z][\w.-]{0,32})?)(?:\s|/?>)`)
+	// codeEscapePattern matches the escape of a code point in Rust or JavaScript, in SQL, and in JavaScript's escape().
+	codeEscapePattern = regexp.MustCompile(`^(?:\\u\{([[:xdigit:]]{1,6})\}|\\(00[A-F][[:xdigit:]])|%u([[:xdigit:]]{4}))`)
+	// healthBytesPattern matches the escape of bytes in HL7 version 2.
+	healthBytesPattern = regexp.MustCompile(`^\\X((?:[[:xdigit:]]{2})+)\\`)
 	// healthEscapePattern matches the escape of a delimiter or of a format in HL7 version 2.
 	healthEscapePattern = regexp.MustCompile(`^\\([EFHNRST]|\.[a-z]{2})\\`)
 
@@ -38,9 +43,10 @@ var (
 
 // scanFunctions holds, by its first byte, the function that adds an escape. It returns the length of that, or 0.
 var scanFunctions = [256]func(s *scanner, start int) int{
-	'\\': (*scanner).scanBackslash, '%': (*scanner).scanHexEscape, '&': (*scanner).scanReference, '<': (*scanner).scanTag,
+	'\\': (*scanner).scanBackslash, '%': (*scanner).scanPercentSign, '&': (*scanner).scanReference, '<': (*scanner).scanTag,
 	'=': (*scanner).scanEqualsSign, 0x1b: (*scanner).scanTerminalStyle, 0: (*scanner).scanZeroByte, 0xc3: (*scanner).scanDoubleEncoding,
 	0x01: (*scanner).scanControlCharacter, 0x14: (*scanner).scanControlCharacter, 0x1c: (*scanner).scanControlCharacter,
+	'^': (*scanner).scanCaret, '#': (*scanner).scanNumberSign, '\b': (*scanner).scanBackspace,
 	0x1d: (*scanner).scanControlCharacter, 0x1e: (*scanner).scanControlCharacter, 0x1f: (*scanner).scanControlCharacter,
 }
 
@@ -103,6 +109,35 @@ func (s *scanner) scanBackslash(start int) int {
 	if len(rest) > 2 && (rest[2] == '\\' || rest[1] == '.') {
 		if length := len(healthEscapePattern.FindString(rest[:min(len(rest), len(`\.br\`))])); length > 0 {
 			s.addVariant(start, start+length, " ")
+			if rest[1] == 'H' || rest[1] == 'N' { // Highlighting may start and end inside a word.
+				s.addVariant(start, start+length, "")
+			}
+		}
+	}
+	switch next := rest[1:min(len(rest), 2)]; next {
+	case `"`, "'", "`", "^", "~":
+		s.scanAccent(start)
+	case "-": // A discretionary hyphen of TeX.
+		s.addJoin(start, start+2)
+	case "u", "0":
+		if next == "u" && !strings.HasPrefix(rest, `\u{`) {
+			break
+		}
+		if length := s.scanCodeEscape(start); length > 0 {
+			return length
+		}
+	case "X":
+		if groups := healthBytesPattern.FindStringSubmatch(s.getPrefix(start)); groups != nil {
+			decoded, _ := hex.DecodeString(groups[1]) // The pattern accepts only pairs of digits.
+			if !utf8.Valid(decoded) {
+				decoded, _ = charmap.Windows1252.NewDecoder().Bytes(decoded) // It replaces an undefined byte.
+			}
+			s.addDecoding(start, start+len(groups[0]), string(decoded))
+			return len(groups[0])
+		}
+	case "C", "D", "E": // A distinguished name escapes the bytes of UTF-8.
+		if len(rest) > 3 && rest[3] == '\\' {
+			s.scanHexEscape(start)
 		}
 	}
 	character, length := backslash.DecodeEscape(rest)
@@ -110,6 +145,39 @@ func (s *scanner) scanBackslash(start int) int {
 		s.addDecoding(start, start+length, string(character))
 	}
 	return length
+}
+
+func (s *scanner) scanPercentSign(start int) int {
+	if strings.HasPrefix(s.text[start:], "%u") {
+		return s.scanCodeEscape(start)
+	}
+	return s.scanHexEscape(start)
+}
+
+func (s *scanner) scanCodeEscape(start int) int {
+	groups := codeEscapePattern.FindStringSubmatch(s.text[start:min(len(s.text), start+len(`\u{10ffff}`))])
+	if groups == nil {
+		return 0
+	}
+	value, _ := strconv.ParseInt(groups[1]+groups[2]+groups[3], 16, 32) // The pattern accepts at most six digits.
+	s.addDecoding(start, start+len(groups[0]), string(rune(value)))
+	return len(groups[0])
+}
+
+// scanCaret adds a control character in the notation of terminals and editors, as in ^M.
+func (s *scanner) scanCaret(start int) int {
+	if rest := s.text[start+1:]; rest != "" && strings.IndexByte("IJM", rest[0]) >= 0 {
+		s.addVariant(start, start+2, " ")
+	}
+	return s.scanTerminalStyle(start)
+}
+
+// scanNumberSign adds a tab or a line break as syslog writes it, as in #012.
+func (s *scanner) scanNumberSign(start int) int {
+	if escape := s.text[start:min(len(s.text), start+len("#012"))]; escape == "#011" || escape == "#012" || escape == "#015" {
+		s.addVariant(start, start+len(escape), " ")
+	}
+	return 0
 }
 
 // scanHexEscape adds the character whose bytes are each written as the byte at start and two hexadecimal digits. A byte that starts
@@ -218,6 +286,7 @@ func (s *scanner) scanTag(start int) int {
 	return 0
 }
 
+// scanTerminalStyle removes a control sequence of a terminal or a printer.
 func (s *scanner) scanTerminalStyle(start int) int {
 	const maxStyleBytes = 68
 	length := len(terminalStylePattern.FindString(s.text[start:min(len(s.text), start+maxStyleBytes)]))
@@ -235,22 +304,30 @@ func (s *scanner) scanZeroByte(start int) int {
 	return 1
 }
 
-// scanDoubleEncoding adds a character whose UTF-8 bytes were each taken for one of Latin-1. The chat exports of Facebook and
+// scanDoubleEncoding adds a character whose UTF-8 bytes were each taken for one of Latin-1 or Windows-1252. The chat exports of Facebook and
 // Instagram write "ü" as \u00c3\u00bc.
 func (s *scanner) scanDoubleEncoding(start int) int {
-	// A leading byte has become one of U+00C0 to U+00FF, and a continuation byte one of U+0080 to U+00BF.
-	if start+3 >= len(s.text) || s.text[start+2] != 0xc2 {
+	// A leading byte has become one of U+00C0 to U+00FF.
+	if start+3 >= len(s.text) || s.text[start+2] < utf8.RuneSelf {
 		return 0
 	}
-	encoded := append(make([]byte, 0, utf8.UTFMax), s.text[start+1]+0x40)
-	for rest := s.text[start+2:]; len(rest) >= 2 && rest[0] == 0xc2 && !utf8.FullRune(encoded); rest = rest[2:] {
-		encoded = append(encoded, rest[1])
+	encoded, end := append(make([]byte, 0, utf8.UTFMax), s.text[start+1]+0x40), start+2
+	for !utf8.FullRune(encoded) {
+		character, length := utf8.DecodeRuneInString(s.text[end:])
+		value, isEncoded := charmap.Windows1252.EncodeRune(character)
+		if character >= utf8.RuneSelf && character < 0xa0 {
+			value, isEncoded = byte(character), true
+		}
+		if !isEncoded {
+			return 0
+		}
+		encoded, end = append(encoded, value), end+length
 	}
-	if len(encoded) < 2 || !utf8.Valid(encoded) {
+	if !utf8.Valid(encoded) {
 		return 0
 	}
-	s.addDecoding(start, start+2*len(encoded), string(encoded))
-	return 2 * len(encoded)
+	s.addDecoding(start, end, string(encoded))
+	return end - start
 }
 
 // scanCharacterPairs adds the characters that the matcher must see together, although two decodings may have produced them: a

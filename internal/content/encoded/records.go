@@ -27,7 +27,7 @@ var (
 
 // recordSyntax says which syntaxes a text seems to have.
 type recordSyntax struct {
-	isSWIFT, isEDI bool
+	isSWIFT, isEDI, isQIF bool
 	// wrapWidths holds the widths at which lines are cut, whatever their words.
 	wrapWidths []int
 }
@@ -53,6 +53,10 @@ func (s *scanner) scanRecords() {
 			s.addDecoding(end, start+len(line)+len(next)-len(strings.TrimLeft(next, "> ")), "")
 		case isFull && !strings.ContainsAny(content[len(content)-1:], " .,:;!") || syntax.isEDI || syntax.isSWIFT && !hasSWIFTTag(next):
 			s.addDecoding(end, start+len(line), "")
+		}
+		s.scanHyphenation(content, end, start+len(line))
+		if syntax.isQIF {
+			s.addCodeBreak(start)
 		}
 		if length := measureContinuationCode(next, syntax); length > 0 {
 			s.addVariant(end, start+len(line)+length, "")
@@ -126,6 +130,7 @@ func (s *scanner) detectSyntax() (syntax recordSyntax) {
 	byteWidths, characterWidths := make([]int, 0, usualLineCount), make([]int, 0, usualLineCount)
 	for line := range strings.Lines(s.text) {
 		syntax.isSWIFT = syntax.isSWIFT || hasSWIFTTag(line)
+		syntax.isQIF = syntax.isQIF || line == "^\n" || line == "^\r\n" || line == "^" && strings.HasPrefix(s.text, "!")
 		if content := trimLineBreak(line); len(content) >= minWidth {
 			byteWidths, characterWidths = append(byteWidths, len(content)), append(characterWidths, s.countCharacters(content))
 		}
@@ -174,6 +179,13 @@ func (s *scanner) addFieldBreaks(start, end int) {
 		if isDigitAt(s.text, index-1) != isDigitAt(s.text, index) && utf8.RuneStart(s.text[index]) && reading.IsInsideWord(s.text, index) {
 			s.addVariant(index, index, " ")
 		}
+	}
+}
+
+// addCodeBreak adds an optional break after the letter at start, which may be the code of a field that touches its value.
+func (s *scanner) addCodeBreak(start int) {
+	if start+1 < len(s.text) && s.text[start] < utf8.RuneSelf && reading.IsInsideWord(s.text, start+1) {
+		s.addVariant(start+1, start+1, " ")
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // The symbols for the characters outside ASCII. A text that was encoded twice has a lead, from U+00C0 to U+00FF, before a
-// continuation, which is below that. A byte of an unknown charset may be either.
+// continuation, which is below that, or another character of Windows-1252. A byte of an unknown charset may be either.
 const symbolLead, symbolContinuation, symbolUnknown, symbolOther = 0x80, 0x81, 0x82, 0x83
 
 // The classes of symbols in a hazard.
@@ -30,13 +30,13 @@ const (
 // one symbol, which repeats if it is nameSymbols or spaceSymbols. A hazard counts even if deleted symbols or tags interrupt it, and
 // if an escape supplies one of its symbols, since a later layer of decoding sees it whole.
 var hazardPatterns = [][]string{
-	{"%", anyHex, anyHex},
+	{"%", anyHex + "u", anyHex},
 	{"=", upperHex, upperHex},
 	{"=", "?"}, // An encoded word.
 	{"&", nameSymbols, ";"},
 	{"&", "#"},
-	{`\`, "uxUXbfnrt23BEFHNRST."},
-	{"\x80\x82", "\x81\x82"},
+	{`\^`, "uxUXbfnrt023BCDEFHIJMNRST.\"'`^~[<" + lineBreaks},
+	{"\x80\x82", "\x81\x82\x83"},
 	{"-*", "3", "Aa"}, {"?", "uU", "="}, splitSymbols("3/__"), splitSymbols("HR0c"), // Rewritten links.
 	{":", ":", spaceSymbols + `<-"'`}, // Base64 in LDIF.
 	swiftTagPattern,

@@ -10,7 +10,7 @@ func (f Field) isLenient() bool {
 	case Text:
 		return f.Pushdown == PushdownNone
 	case Keyword:
-		return f.Pushdown == PushdownNone && f.isParticipant()
+		return f.Pushdown == PushdownNone && f.IsParticipant()
 	default:
 		return true
 	}
@@ -23,7 +23,7 @@ func (f Field) IsLenientAtSource() bool { return f.Traits&TraitLenientAtSource !
 // engine does so in the schema that it stores in the token of a new walk. Older tokens lack the trait, and so keep their rows.
 func (s Schema) EnableLenientFilters() {
 	for index, field := range s {
-		if field.Traits&TraitLenientFilter != 0 && field.Pushdown != PushdownNone && (field.Type != Keyword || field.isParticipant()) {
+		if field.Traits&TraitLenientFilter != 0 && field.Pushdown != PushdownNone && (field.Type != Keyword || field.IsParticipant()) {
 			s[index].Traits |= TraitLenientAtSource
 		}
 	}
@@ -97,7 +97,7 @@ func (b *binder) bindKeywordPattern(field Field, pattern Pattern) Filter {
 		return b.addPattern(field, pattern, b.addPredicate(field, OpPrefix, fragments[0]))
 	}
 	filter := b.addPattern(field, pattern, relaxToWords(field, pattern))
-	filter.Predicate.IsLenient = field.isParticipant()
+	filter.Predicate.IsLenient = field.IsParticipant()
 	return filter
 }
 

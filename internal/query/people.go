@@ -16,7 +16,8 @@ const (
 // participantNames lists the fields that name people whatever their traits. Tokens depend on it, so it never changes.
 var participantNames = []string{"from", "to", "cc", "bcc", "sender", "reply_to", "recipient", "recipients", participantsField}
 
-func (f Field) isParticipant() bool {
+// IsParticipant reports whether f names people.
+func (f Field) IsParticipant() bool {
 	return (f.Type == Keyword || f.Type == Text) && (f.Traits&TraitParticipant != 0 || IsParticipantName(f.Name))
 }
 
@@ -27,7 +28,7 @@ func IsParticipantName(name string) bool {
 
 // findDisplayNames returns the index of the text field with the display names of the field at index, or -1.
 func (s Schema) findDisplayNames(index int) int {
-	if s[index].isParticipant() {
+	if s[index].IsParticipant() {
 		if found := s.resolveName(s[index].Name + nameSuffix); found >= 0 && s[found].Type == Text {
 			return found
 		}
@@ -64,7 +65,7 @@ func (b *binder) bindToParticipants(term *term, types ...FieldType) Filter {
 	var operands []Filter
 	for _, field := range b.schema {
 		switch {
-		case !slices.Contains(types, field.Type) || !field.isParticipant():
+		case !slices.Contains(types, field.Type) || !field.IsParticipant():
 		case field.Type == Text:
 			// A display name that merely spells the domain is no address in it.
 			if !isDomain(term.plainText) || !strings.HasSuffix(strings.ToLower(field.Name), nameSuffix) {
@@ -105,7 +106,7 @@ func (b *binder) bindName(index int, term *term) Filter {
 // stores in the token of a new walk. Older tokens lack the trait, and so keep their rows.
 func (s Schema) AllowAnyNameOrder() {
 	for index := range s {
-		if s[index].isParticipant() {
+		if s[index].IsParticipant() {
 			s[index].Traits |= TraitAnyNameOrder
 		}
 	}

@@ -101,7 +101,7 @@ func (b *binder) bindPerson(person *term) Filter {
 		value.grammar, value.ignoresAccents = Grammar6, person.ignoresAccents
 		value.addReadings(newQuotedValue(identifier))
 		for _, field := range b.schema {
-			if field.isParticipant() || isCustodian(field) {
+			if field.IsParticipant() || isCustodian(field) {
 				operands = append(operands, b.bindIdentifier(field, value))
 			}
 		}

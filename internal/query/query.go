@@ -167,7 +167,7 @@ func (q *Query) SelectFields(schema Schema) Schema {
 	}
 	var selected Schema
 	for index, field := range schema {
-		if isRead[index] || (readsAllText && field.isDefaultText()) || (readsParticipants && field.isParticipant()) ||
+		if isRead[index] || (readsAllText && field.isDefaultText()) || (readsParticipants && field.IsParticipant()) ||
 			(readsUnsearchable && field.Name == UnsearchablePartsField) || (readsCustodian && isCustodian(field)) {
 			selected = append(selected, field)
 		}

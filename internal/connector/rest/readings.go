@@ -14,11 +14,15 @@ import (
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
-// addEncodedReadings adds the possible matches of filter in the escapes, rewritten links and record syntax of the text fields so far.
-// Those of the attachments are added as each is read.
+// addEncodedReadings adds the possible matches of filter in the escapes, rewritten links and record syntax of the text fields so far,
+// and in the wrapped addresses of its parties. Those of the attachments are added as each is read.
 func (d *rowDraft) addEncodedReadings(guard *match.Guard, filter query.Filter) {
 	for _, name := range filter.ListFields() {
-		if field, _ := d.owner.capabilities.Schema.Find(name); field.Type != query.Text || name == email.FieldAttachmentText {
+		field, _ := d.owner.capabilities.Schema.Find(name)
+		if field.Type == query.Keyword && field.IsParticipant() {
+			d.readings.AddWrappedAddresses(name, d.listValues(name))
+		}
+		if field.Type != query.Text || name == email.FieldAttachmentText {
 			continue
 		}
 		texts := slices.Clone(d.readings[name].Passages)

@@ -22,7 +22,8 @@ var (
 	// enclosedMailboxPattern matches the end of a mailbox that an unbalanced quote or parenthesis has made part of the next one's name.
 	enclosedMailboxPattern = regexp.MustCompile(`<([^<>@]+@[^<>]+)>\s*[,;]`)
 	// undisclosedPattern matches the placeholder that stands for no party.
-	undisclosedPattern = regexp.MustCompile(`(?i)^(undisclosed|unlisted)[ .-]recipients?\b|^no To-header`)
+	undisclosedPattern       = regexp.MustCompile(`(?i)^(undisclosed|unlisted)[ .-]recipients?\b|^no To-header`)
+	substituteAddressPattern = regexp.MustCompile(`/.*(@[^.]+$|%[^.]+@)|@\.?(MISSING[_-](DOMAIN|HOST-NAME)|SYNTAX[_-]ERROR)`)
 	// spacedAddressPattern matches an address with spaces around its @ and its dots, which RFC 5322 allows (sections 3.4.1 and 4.4).
 	spacedAddressPattern = regexp.MustCompile(`^\s*[^\s.@]+(\s*\.\s*[^\s.@]+)*\s*@\s*[^\s.@]+(\s*\.\s*[^\s.@]+)+\s*$`)
 )
@@ -41,6 +42,7 @@ func (p *People) addField(value string) {
 		if !isGroupName && len(p.Addresses) == addressCount && len(p.Names) > nameCount {
 			p.LacksAddress = p.LacksAddress || !undisclosedPattern.MatchString(p.Names[nameCount])
 		}
+		p.LacksAddress = p.LacksAddress || slices.ContainsFunc(p.Addresses[addressCount:], isSubstituteAddress)
 		mailbox = mailbox[:0]
 	}
 	style := detectListStyle(tokens)
@@ -57,6 +59,11 @@ func (p *People) addField(value string) {
 		// Its words stay searchable, and every address is a possible match.
 		p.Names, p.LacksAddress = append(p.Names, DecodeWords(rest)), true
 	}
+}
+
+// isSubstituteAddress reports whether address is a name of Notes, or what a server has written in place of an address that it could not parse.
+func isSubstituteAddress(address string) bool {
+	return strings.ContainsAny(address, "/_-") && substituteAddressPattern.MatchString(address)
 }
 
 // joinSpacedAddress returns the address in the tokens of one mailbox if it contains comments or spaces, without those. Otherwise it returns "".

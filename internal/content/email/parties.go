@@ -23,6 +23,7 @@ const JournalFieldName = "X-MS-Journal-Report"
 var RoutingFieldNames = []string{
 	"Resent-From", "Resent-Sender", "Resent-To", "Resent-Cc", "Resent-Bcc", "Delivered-To", "X-Original-To", "Envelope-To", "X-Envelope-To",
 	"Apparently-To", "X-Apparently-To", "X-Rcpt-To", "X-Forwarded-To", "X-MS-Exchange-Organization-BCC", "X-Original-From",
+	"X-Original-Sender", "X-Google-Original-From", "X-Receiver",
 }
 
 var routingKeys = listHeaderKeys(RoutingFieldNames)
@@ -86,7 +87,7 @@ func (p *People) Add(other People) {
 // ListMembers returns the member called name with the distinct addresses, and the one with the distinct display names.
 func (p *People) ListMembers(name string) []rowfit.Member {
 	return []rowfit.Member{
-		{Name: name, Values: listDistinct(p.Addresses), LacksAddress: p.LacksAddress},
+		{Name: name, Values: listDistinct(p.Addresses), HoldsAddresses: true, LacksAddress: p.LacksAddress},
 		{Name: name + NameSuffix, Values: listDistinct(p.Names), IsText: true},
 	}
 }

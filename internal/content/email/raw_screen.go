@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/outline"
+	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
@@ -154,7 +155,8 @@ func (s *rawScreener) addFieldValue(use fieldUse, value []byte) (isDecided bool)
 	} else {
 		people.addField(unfolded)
 	}
-	s.State.HasUnknownAddress = s.State.HasUnknownAddress || people.LacksAddress || slices.ContainsFunc(people.Addresses, match.IsUnreadableAddress)
+	addresses := rowfit.Member{Values: people.Addresses, HoldsAddresses: true, LacksAddress: people.LacksAddress}
+	s.State.HasUnknownAddress = s.State.HasUnknownAddress || addresses.HasUnknownAddress()
 	for _, text := range slices.Concat(people.Addresses, people.Names) {
 		s.Screen.AddText(&s.State, reading.Text{Value: text})
 	}

@@ -54,7 +54,7 @@ func (p *Part) AppendHeaderMembers(members []rowfit.Member) []rowfit.Member {
 		members = append(members,
 			rowfit.Member{
 				Name: field.Member, Values: people.Addresses, IsScalar: field.isScalar, IsAlwaysPresent: field.isAlwaysPresent,
-				LacksAddress: people.LacksAddress,
+				HoldsAddresses: true, LacksAddress: people.LacksAddress,
 			},
 			rowfit.Member{Name: field.Member + NameSuffix, Values: people.Names, IsScalar: field.isScalar, IsText: true})
 	}

@@ -63,6 +63,9 @@ func (m Member) AddReadings(readings *match.Readings, filter query.Filter) {
 	if m.LacksAddress && slices.Contains(filter.ListFields(), m.Name) {
 		readings.AddUnknownAddress(m.Name)
 	}
+	if m.HoldsAddresses && slices.Contains(filter.ListFields(), m.Name) {
+		readings.AddWrappedAddresses(m.Name, m.Values)
+	}
 	if m.IsText && m.countBytes() > match.PassageBytes { // A shorter text is not cut.
 		readings.AddAbsentPatterns(m.Name, m.Values, filter)
 	}

@@ -37,8 +37,8 @@ type Member struct {
 	IsAlwaysPresent bool
 	// MaxBytes, unless 0, shortens the member even in a row that has space for it. Its passages do not count.
 	MaxBytes int
-	// LacksAddress is true if the member holds addresses, and one of its parties has none.
-	LacksAddress bool
+	// HoldsAddresses is true if the values are the addresses of parties, and LacksAddress if one of those parties has none.
+	HoldsAddresses, LacksAddress bool
 	// Guard, unless nil, bounds the matching of the values. BuildRow returns its error.
 	Guard *match.Guard
 

@@ -33,9 +33,10 @@ func (d Document) IsRejectedBy(screen *match.Screen) bool {
 	return screen.Rejects(&state)
 }
 
-// HasUnknownAddress reports whether a party in m may be anybody.
+// HasUnknownAddress reports whether a party in m may have another address than its value.
 func (m *Member) HasUnknownAddress() bool {
-	return m.LacksAddress || !m.IsText && slices.ContainsFunc(m.Values, match.IsUnreadableAddress)
+	return m.LacksAddress || !m.IsText && slices.ContainsFunc(m.Values, match.IsUnreadableAddress) ||
+		m.HoldsAddresses && len(match.ListWrappedAddresses(m.Values)) > 0
 }
 
 // getReadings returns the value at index with all its alternatives.

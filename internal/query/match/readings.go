@@ -22,6 +22,8 @@ type FieldReadings struct {
 	IsUnknown bool `json:"is_unknown,omitempty"`
 	// LacksAddress makes every address condition on a keyword field a possible match.
 	LacksAddress bool `json:"lacks_address,omitempty"`
+	// Addresses holds the result of ListWrappedAddresses for a keyword field. An address condition that one meets is a possible match.
+	Addresses []string `json:"addresses,omitempty"`
 	// AbsentPatterns lists expressions that the whole text does not match, although the parts of it in a shortened row may.
 	AbsentPatterns []string `json:"absent_patterns,omitempty"`
 }
@@ -88,6 +90,13 @@ func (r *Readings) AddUnknownAddress(field string) {
 	r.updateField(field, func(readings *FieldReadings) { readings.LacksAddress = true })
 }
 
+// AddWrappedAddresses records the addresses that the values of the keyword field may stand for.
+func (r *Readings) AddWrappedAddresses(field string, values []string) {
+	if addresses := ListWrappedAddresses(values); len(addresses) > 0 {
+		r.Add(Readings{field: {Addresses: addresses}})
+	}
+}
+
 // Add adds all of other.
 func (r *Readings) Add(other Readings) {
 	for field, added := range other {
@@ -95,6 +104,7 @@ func (r *Readings) Add(other Readings) {
 			readings.Passages = append(readings.Passages, added.Passages...)
 			readings.IsUnknown = readings.IsUnknown || added.IsUnknown
 			readings.LacksAddress = readings.LacksAddress || added.LacksAddress
+			readings.Addresses = append(readings.Addresses, added.Addresses...)
 			readings.AbsentPatterns = append(readings.AbsentPatterns, added.AbsentPatterns...)
 		})
 	}
@@ -104,7 +114,8 @@ func (r *Readings) Add(other Readings) {
 func (r Readings) Reduce(guard *Guard, filter query.Filter, maxBytes int) (reduced Readings) {
 	for field, readings := range r {
 		reduced.AddGuardedTexts(guard, field, readings.Passages, nil, filter)
-		if readings.Passages = nil; (readings.IsUnknown || readings.LacksAddress) && slices.Contains(filter.ListFields(), field) {
+		readings.Passages = nil
+		if (readings.IsUnknown || readings.LacksAddress || len(readings.Addresses) > 0) && slices.Contains(filter.ListFields(), field) {
 			reduced.Add(Readings{field: readings})
 		}
 	}
@@ -119,6 +130,7 @@ func (r Readings) DropPassages() Readings {
 	dropped := maps.Clone(r)
 	for field, readings := range dropped {
 		readings.IsUnknown, readings.Passages = !readings.isEmpty(), nil
+		readings.LacksAddress, readings.Addresses = readings.LacksAddress || len(readings.Addresses) > 0, nil
 		dropped[field] = readings
 	}
 	return dropped

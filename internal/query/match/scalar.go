@@ -29,10 +29,13 @@ func (n *scalarNode) evaluate(state *evaluation) truthValue {
 	if n.readsUnparsedValues && result != truthTrue {
 		result = max(result, n.testValue(GetUnparsedValues(&state.row)[n.field], state))
 	}
-	if state.readings != nil && n.isAddressCondition && state.readings.readings[n.field].LacksAddress {
-		return max(result, truthUnknown)
+	if state.readings == nil || !n.isAddressCondition || result != truthFalse {
+		return result
 	}
-	return result
+	readings := state.readings.readings[n.field]
+	return toPossibility(readings.LacksAddress || slices.ContainsFunc(readings.Addresses, func(address string) bool {
+		return n.test([]byte(address), &state.normalizer) != truthFalse
+	}))
 }
 
 // GetUnparsedValues returns the member query.UnparsedValuesMember of row, or nil.

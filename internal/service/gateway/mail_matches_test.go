@@ -35,6 +35,23 @@ func TestUnreadableAddressIsAPossibleMatch(t *testing.T) {
 	}
 }
 
+func TestWrappedAddressIsAPossibleMatch(t *testing.T) {
+	var messages []string
+	for subject, sender := range map[string]string{
+		"forwarded": "SRS0=ab=TT=north.example=dana@relay.example", "list": "dana=40north.example@lists.example",
+		"tagged": "dana+legal@north.example", "notes": "Dana Weiss/Legal/North@North", "other": "lee+legal@south.example",
+	} {
+		messages = append(messages, "Date: 1 Mar 2024 10:00:00 +0000\r\nFrom: "+sender+"\r\nSubject: "+subject+"\r\n\r\nzebra\r\n")
+	}
+	possible := []string{"forwarded", "list", "notes", "tagged"}
+	for _, server := range []testserver.MailServer{testserver.StartDovecot(t).MailServer, testserver.StartCyrus(t)} {
+		checkMailSearches(t, server.CreateMailbox(t, "A", messages), map[string][]string{
+			"from:dana@north.example": possible, "from:@north.example": possible, "zebra participants:dana@north.example": possible,
+			"-from:dana@north.example": {"forwarded", "list", "notes", "other", "tagged"},
+		})
+	}
+}
+
 func TestUnreadableMessageBlocksNoOther(t *testing.T) {
 	server := testserver.StartDovecot(t)
 	directory := server.WriteMaildir(server.Username, "A", generateMail("A", 4))

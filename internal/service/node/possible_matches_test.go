@@ -34,6 +34,10 @@ var uncertainBodies = map[string]string{
 	"exchange":   "To: IMCEAEX-_O=NORTH_OU=GROUP_CN=RECIPIENTS_CN=DANA@relay.example\r\n\r\nminutes",
 	"name":       "To: Dana </O=NORTH/OU=GROUP/CN=RECIPIENTS/CN=DANA>\r\n\r\nminutes",
 	"address":    "To: dana@north.example\r\n\r\nminutes",
+	"forwarded":  "To: SRS0=ab=TT=west.example=kim@relay.example\r\n\r\nagenda",
+	"tagged":     "To: kim+legal@west.example\r\n\r\nagenda",
+	"colleague":  "To: lee+legal@east.example\r\n\r\nagenda",
+	"hyphen":     "\r\nthe settle-\r\nment<https://a.example/1> offer",
 	"group":      "To: undisclosed-recipients:;\r\n\r\nminutes",
 }
 
@@ -60,6 +64,10 @@ var resultsByUncertainQuery = map[string][]string{
 	"participants:dana@north.example":          {"address", "exchange?", "name?"},
 	"participants:@north.example":              {"address", "exchange?", "name?"},
 	"minutes NOT dana@north.example":           {"exchange?", "group", "name?"},
+	"agenda participants:kim@west.example":     {"forwarded?", "tagged?"},
+	"agenda participants:@west.example":        {"forwarded?", "tagged"},
+	"agenda NOT kim@west.example":              {"colleague", "forwarded?", "tagged?"},
+	`"settlement offer"`:                       {"hyphen?"},
 	"kickback":                                 {"cells.pdf?", "long.dat?", "short.dat?"},
 	"NRT000001 schedule":                       {"long.dat?", "short.dat?"},
 	`regex("nord.?licht")`:                     {"split.sta?", "subfield.sta", "wrapped.sta?"},

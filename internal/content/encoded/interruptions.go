@@ -36,7 +36,7 @@ func (s *scanner) scanInterruptions() {
 	}
 	for _, opener := range []string{"<", "[", "("} {
 		s.scanOccurrences(opener, func(start int) int {
-			if next := s.text[start+1 : min(len(s.text), start+2)]; next == "" || !strings.Contains("hmtci ", next) {
+			if next := s.text[start+1 : min(len(s.text), start+2)]; !strings.ContainsAny(next, "hmtci ") {
 				return 0
 			}
 			length := len(linkTargetPattern.FindString(s.getPrefix(start)))

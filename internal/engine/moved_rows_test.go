@@ -46,3 +46,24 @@ func TestEditThatMovesRecentRowsAheadFailsNoExport(t *testing.T) {
 		}
 	}
 }
+
+func TestNeighborsOfADeletedAnchorThatMoveToTheHeadRepeatNoUnmarkedRow(t *testing.T) {
+	const consumedCount = 78
+	for _, predecessorCount := range []int{1, 3, 8} {
+		for _, scramblesIDs := range []bool{false, true} {
+			runOnFakeClock(t, fmt.Sprint(predecessorCount, scramblesIDs), func(t *testing.T) {
+				sources := newOrderlessSources(1, 90, source.CursorOffset)
+				edited, node := sources[0], newTestEngine(t, sources)
+				edited.scramblesIDs = scramblesIDs
+				first := requirePage(t, node, api.SearchRequest{Query: "*", PageSize: new(consumedCount)})
+				edited.update(func() {
+					rows, start := edited.rows, consumedCount-1-predecessorCount
+					edited.rows = slices.Concat(rows[start:consumedCount-1], rows[consumedCount:consumedCount+1], rows[:start], rows[consumedCount+1:])
+				})
+				rows, _, err := readUntilError(t, node, api.SearchRequest{PageToken: first.NextPageToken}, edited.name)
+				requireSourceFailure(t, err, edited.name, api.SourceChanged)
+				require.Empty(t, rows)
+			})
+		}
+	}
+}

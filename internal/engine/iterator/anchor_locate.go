@@ -14,7 +14,7 @@ import (
 //  1. The anchor is at its expected index, beside the rows that it was beside.
 //  2. It is unedited, and still precedes its successor.
 //  3. It is unedited, still follows its predecessors, and has passed neither its successor nor a consumed row.
-//  4. It is missing, and the successor directly follows the predecessors.
+//  4. It is missing, and the successor directly follows the predecessors, which have not moved to the head.
 //
 // If a search from the first row finds none of them, the page fails with source_changed. If it finds the unedited
 // anchor after other rows than its predecessors, the stream instead starts again with marks, once.
@@ -361,10 +361,17 @@ func (l *anchorLocator) locateBySuccessor() (_ location, isDecided bool) {
 		return missed, false
 	case l.lacksPredecessors(cut, predecessorRunLength): // An earlier window of a whole search has held them.
 		return missed, !l.isWholeSearch
-	case cut == 0, l.precedesFirstRow(cut):
+	case cut == 0, l.precedesFirstRow(cut), shift < 0 && l.startsWithPredecessors(cut):
 		return missed, false
 	}
 	return l.acceptPredecessor(cut), true
+}
+
+// startsWithPredecessors reports whether the stream has only the last predecessors before cut. An edit may have moved
+// them to the head, and the position has no content hash of them that would show it.
+func (l *anchorLocator) startsWithPredecessors(cut int) bool {
+	knownCount := min(max(len(l.history)-1, 1), maxShuffledRows)
+	return l.start == startOfSelection && cut <= knownCount && l.followsPredecessors(cut, cut)
 }
 
 // acceptPredecessor makes the row before cut the anchor, in place of one that is missing.

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
@@ -31,9 +32,15 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-var unevenTrace = flag.String("uneven.trace", "", "log the requests of each late page whose order and cause contain this text")
+var (
+	unevenTrace   = flag.String("uneven.trace", "", "log the requests of each late page whose order and cause contain this text")
+	initialWindow = flag.Int("uneven.window", 0, "bytes that a reply delivers in its first round trip, which double in each further one; 0 is unlimited")
+)
 
-const maxFloorRatio = report.MaxFloorRatio
+const (
+	maxFloorRatio = report.MaxFloorRatio
+	largeRowBytes = 1500
+)
 
 // tracedRequest is one request of a page, with times from the start of that page.
 type tracedRequest struct {
@@ -45,6 +52,8 @@ type tracedRequest struct {
 	hasNext    bool
 	isAnswered bool
 	isExpired  bool
+	// isSlowStarted is true if the reply has exceeded initialWindow.
+	isSlowStarted bool
 }
 
 // pageTrace collects the requests of the page in progress.
@@ -68,6 +77,9 @@ func (s *tracedSource) FetchPage(ctx context.Context, request source.PageRequest
 		traced.byteCount += row.GetByteCount()
 		return yield(row)
 	})
+	for window := *initialWindow; window > 0 && err == nil && traced.byteCount > 2*window-*initialWindow; window *= 2 {
+		traced.isSlowStarted, err = true, sleep.For(ctx, s.Latency)
+	}
 	traced.end, traced.hasNext, traced.isAnswered = time.Since(s.trace.start), next.Valid, err == nil
 	failure, isFailure := errors.AsType[*source.Error](err)
 	traced.isExpired = isFailure && failure.Code == api.SourceCursorExpired
@@ -86,6 +98,12 @@ func (p *pageTrace) findCause(latency time.Duration) (string, *tracedSource) {
 		case each.source != last:
 		case each.isExpired:
 			return "expired cursor", last
+		case each.isSlowStarted && last.Capabilities().FixedPageSize:
+			return "slow start of a fixed page", last
+		case each.isSlowStarted && each.byteCount/each.rowCount > largeRowBytes:
+			return "slow start of large rows", last
+		case each.isSlowStarted:
+			return "slow start", last
 		case each.hasNext && each.rowCount == 0:
 			return "empty reply", last
 		case each.hasNext && each.rowCount < each.Limit:
@@ -162,6 +180,14 @@ func (c pageCosts) getSlowShare() float64 {
 	return float64(len(c.selectPages(func(page pageCost) bool { return page.countRoundTrips() > maxFloorRatio }))) / float64(len(c))
 }
 
+// getSlowFloorShare is getSlowShare for the plain reader.
+func (c pageCosts) getSlowFloorShare() float64 {
+	isSlow := func(page pageCost) bool {
+		return float64(page.floor.Duration) > maxFloorRatio*float64(page.floor.RoundTrip)
+	}
+	return float64(len(c.selectPages(isSlow))) / float64(len(c))
+}
+
 // getRoundTrips returns the mean and the p99 of the latencies, in round trips to the slowest source.
 func (c pageCosts) getRoundTrips() (mean, p99 float64) {
 	counts := make([]float64, len(c))
@@ -185,8 +211,8 @@ func (c pageCosts) getFloorRatioP99() float64 {
 func (c pageCosts) String() string {
 	pageCount, total := float64(len(c)), c.sumCounts()
 	mean, p99 := c.getRoundTrips()
-	text := fmt.Sprintf("%d pages, p99 %.2f times the floor, %.2f%% late; %.2f%% above one round trip, mean %.2f, p99 %.2f; %.1f requests a page (plain reader %.1f), %.2f rows for each needed",
-		len(c), c.getFloorRatioP99(), 100*c.getLateShare(), 100*c.getSlowShare(), mean, p99, float64(total.requestCount)/pageCount, float64(total.floor.RequestCount)/pageCount, c.getRowsPerNeeded())
+	text := fmt.Sprintf("%d pages, p99 %.2f times the floor, %.2f%% late; %.2f%% above one round trip (plain reader %.2f%%), mean %.2f, p99 %.2f; %.1f requests a page (plain reader %.1f), %.2f rows for each needed",
+		len(c), c.getFloorRatioP99(), 100*c.getLateShare(), 100*c.getSlowShare(), 100*c.getSlowFloorShare(), mean, p99, float64(total.requestCount)/pageCount, float64(total.floor.RequestCount)/pageCount, c.getRowsPerNeeded())
 	causeCounts := map[string]float64{}
 	for _, page := range c {
 		causeCounts[page.cause]++

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/sim/dataset"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/live"
@@ -147,6 +148,10 @@ func TestWorkloadsOnASimulatedClock(t *testing.T) {
 					if len(costs) > 0 {
 						t.Logf("total %s %s, %s pages: %v", name, group, kind, costs)
 					}
+				}
+				isUsual := func(page pageCost) bool { return page.index > 0 && page.pageSize == api.DefaultPageSize }
+				if usual := costsByGroup[group].selectPages(isUsual); len(usual) > 0 {
+					t.Logf("total %s %s, next pages of the default size: %v", name, group, usual)
 				}
 				resumes = append(resumes, costsByGroup[group]...)
 			}

@@ -75,6 +75,7 @@ func (m *timeMerge) forecastHeads() {
 		forecasts = m.applyPageBounds(forecasts)
 		m.addSpareMatches(forecasts, rowCount)
 		m.addLookahead(forecasts, len(indexes))
+		m.extrapolateReplies(forecasts, rowCount)
 	}
 	for _, forecast := range forecasts {
 		m.requestMatches(forecast)

@@ -25,7 +25,7 @@ const (
 	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/decisions/export-memory.md).
 	exportRepliesPerSource = 1.75
 	// maxExportPagesAhead bounds the replies of one source that an export asks for beyond the demands of the merge.
-	maxExportPagesAhead = 4
+	maxExportPagesAhead = 64
 	// consumptionDecay is the weight that the consumption up to the previous checkpoint keeps.
 	consumptionDecay = 0.875
 	// Equal sources differ from the mean consumption by up to consumptionTolerance, since a checkpoint falls anywhere in a round of turns.

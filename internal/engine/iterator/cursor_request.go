@@ -11,7 +11,8 @@ const (
 	// maxLazySkip is the number of rows that an opaque cursor may lag behind its position before a second request moves
 	// it. journal/decisions/positions.md has the measurements.
 	maxLazySkip = 4
-	// minEvidentTies is the number of consumed ties from which their run is expected to go on.
+	// minEvidentTies is the number of consumed ties from which their run is expected to go on. A run that holds all
+	// consumed rows is too.
 	minEvidentTies = 3
 	// unstableTieOverlap is the overlap that is planned for a reply before its ties, which have no order, are known.
 	unstableTieOverlap = 6
@@ -230,7 +231,8 @@ func (r *cursorReader) sendPrefixes(read *pendingRead, needed need) {
 // needed, may leave too little of a reply for another such need.
 func (r *cursorReader) mayOutgrowReply(read *Read, needed need) bool {
 	tieCount := int64(read.FirstNewIndex)
-	return tieCount >= minEvidentTies && !r.contract.IsFiltered && r.proof.hasStableOrder() &&
+	isRunLikely := tieCount >= minEvidentTies || tieCount > 0 && tieCount == r.rowCount
+	return isRunLikely && !r.contract.IsFiltered && r.proof.hasStableOrder() &&
 		tieCount+2*needed.missingRows > r.getMaxLimit()
 }
 

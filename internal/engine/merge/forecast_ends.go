@@ -1,5 +1,7 @@
 package merge
 
+import "github.com/fedsearch/fedsearch/api"
+
 // No source announces its end, and one that ends within a page leaves its turns to sources that may not have been asked.
 // Sizes are assumed to follow a power law: a source that has given n rows ends within the next m with a probability of
 // about endRate * m/(n+m/2), and endRate is estimated from the sources of the walk that have ended.
@@ -8,22 +10,28 @@ const (
 	maxEndRisk = 0.001
 	// maxSourceEndRisk is the probability of an end below which a demand has IsEndUnlikely. A page reads about ten sources.
 	maxSourceEndRisk = maxEndRisk / 10
+	// unlikeEndCount is the number of ends that the interleave assumes among sources with different page sizes. Unlike
+	// systems differ in size too, and their first end shows in no earlier reply.
+	unlikeEndCount = 0.3
 )
 
 // updateEndRate sets w.endRate, which starts high for few sources. Many sources of which none has ended show that ends are rare.
 func (w *Walk) updateEndRate() {
-	var sourceCount, endCount float64
+	var sourceCount, endCount, assumedCount float64
 	for index, planned := range w.plan.Sources {
 		status := w.state.Sources[index].Status
 		if planned.IsEmpty || status == Dropped || w.plan.HasWindow && w.isSlotless[index] {
 			continue
 		}
 		sourceCount++
+		if w.plan.Order == api.OrderInterleave && planned.Window != w.plan.Sources[w.state.Turn].Window {
+			assumedCount = unlikeEndCount
+		}
 		if status == Exhausted || w.isLastBatch(index) {
 			endCount++
 		}
 	}
-	w.endRate = (endCount + 16/((sourceCount+4)*(sourceCount+4))) / (2*sourceCount - endCount + 2)
+	w.endRate = (endCount + assumedCount + 16/((sourceCount+4)*(sourceCount+4))) / (2*sourceCount - endCount + 2)
 }
 
 // getEndChance returns the probability that the source at index ends within its next rowCount rows, unless its end is known.

@@ -28,6 +28,8 @@ type turnForecast struct {
 	rowCount, spareCount int
 	expected, variance   float64
 	scannedRows          int
+	// stepCount is the number of sources that the turn has passed, with or without rows.
+	stepCount int
 	// minMissRate is the least share of a filtered source's rows that is assumed not to match, for the variance of its turns.
 	minMissRate float64
 	// sourceCount counts the sources that have a turn, and replyCount the full replies of the filtered ones. The first
@@ -51,7 +53,8 @@ func (w *Walk) forecastTurns() {
 	likely := forecast.simulateTurns(0)
 	withSpares := likely
 	spareCount := likely.countSiteSpares()
-	if endCount := likely.countLikelyEnds(); endCount > 0 {
+	endCount := likely.countLikelyEnds()
+	if endCount > 0 {
 		spareCount += endCount * int(math.Ceil(likely.expected/likely.sourceCount))
 	}
 	if spareCount > 0 {
@@ -65,7 +68,7 @@ func (w *Walk) forecastTurns() {
 		}
 	}
 	if w.plan.HasWindow {
-		w.requestWaitingSources(likely)
+		w.requestWaitingSources(w.countMatchlessOpenings(likely), withSpares.countEntries(endCount), withSpares.stepCount)
 	}
 }
 
@@ -80,6 +83,7 @@ func (f turnForecast) simulateTurns(spareCount int) *turnForecast {
 			idleCount = -1
 		}
 		index = (index + 1) % len(f.sources)
+		f.stepCount++
 		turnRows = 0
 		turnMatches = 0
 	}

@@ -35,9 +35,9 @@ func (s *State) ReleaseSlot(index int) {
 	}
 }
 
-// requestWaitingSources asks the sources that enter the window if those with a first turn in forecast have no match.
-// Otherwise a run of sources without a match would take a round trip for each.
-func (w *Walk) requestWaitingSources(forecast *turnForecast) {
+// countMatchlessOpenings returns the number of sources with a first turn in forecast that are likely to have no match,
+// with a margin.
+func (w *Walk) countMatchlessOpenings(forecast *turnForecast) int {
 	var endedCount, startedCount, openingCount int
 	for index := range w.state.Sources {
 		switch current := &w.state.Sources[index]; {
@@ -50,15 +50,39 @@ func (w *Walk) requestWaitingSources(forecast *turnForecast) {
 		}
 	}
 	expectedCount := float64(min(openingCount, forecast.rowCount)*endedCount) / float64(startedCount+1)
-	requestCount := int(waitingSourceMargin * expectedCount)
-	for index := 0; index < len(w.isSlotless) && requestCount > 0; index++ {
-		if w.isSlotless[index] && !w.inputs[index].hasFailed {
-			requestCount--
-			demand := iterator.Demand{MinRowCount: 1}
-			if w.plan.Sources[index].IsFiltered {
-				demand.MinRowCount = min(openingRows, int64(w.plan.Sources[index].Window))
-			}
-			w.request(index, demand)
+	return int(waitingSourceMargin * expectedCount)
+}
+
+// countEntries returns the number of sources that may enter the window during the turns of f, in which endCount
+// sources may end without notice. A slot that is freed may hold two narrower ones.
+func (f *turnForecast) countEntries(endCount int) int {
+	walk := f.walk
+	endCount = min(endCount, 1) // Each further one would cost a request, and is unlikely.
+	for step := range min(f.stepCount, len(f.sources)) {
+		index := (walk.state.Turn + step) % len(f.sources)
+		isRead := f.sources[index].rowCount >= int64(walk.inputs[index].countBufferedRows())
+		if walk.state.Sources[index].Status == Active && walk.isLastBatch(index) && isRead {
+			endCount++
 		}
+	}
+	return endCount + min(endCount, 1)
+}
+
+// requestWaitingSources asks the first matchlessCount sources outside the window, and the first entryCount ones if the
+// turn reaches them within stepCount sources. Otherwise each source that enters the window would take a round trip.
+func (w *Walk) requestWaitingSources(matchlessCount, entryCount, stepCount int) {
+	rank := 0
+	for index := 0; index < len(w.isSlotless) && rank < max(matchlessCount, entryCount); index++ {
+		if !w.isSlotless[index] || w.inputs[index].hasFailed {
+			continue
+		}
+		if rank++; rank > matchlessCount && (index-w.state.Turn+len(w.inputs))%len(w.inputs) >= stepCount {
+			continue
+		}
+		demand := iterator.Demand{MinRowCount: 1}
+		if w.plan.Sources[index].IsFiltered {
+			demand.MinRowCount = min(openingRows, int64(w.plan.Sources[index].Window))
+		}
+		w.request(index, demand)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
-	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -120,7 +119,7 @@ func (w *openedWalk) getPayload(text string, state *merge.State) (token.Payload,
 // predictReverse returns the payload that turns the walk around at the start of the page that ends at end. It is exact unless
 // the page starts inside a run of ties.
 func (w *openedWalk) predictReverse(end *merge.State) (token.Payload, error) {
-	reversed, err := w.token.Reposition(plan.ReverseOrder(w.token.Plan.Order))
+	reversed, err := w.token.Reverse()
 	if err != nil {
 		return nil, err
 	}

@@ -161,7 +161,7 @@ func (r *walkRun) startsInsideRun() bool {
 
 // buildReverseToken returns the token of the opposite order at the start of the run's only page, or the reason for none.
 func (r *walkRun) buildReverseToken() (*token.Token, api.NoPreviousReason) {
-	start, next, order, index := r.token.State, r.state, r.token.Plan.Order, r.turn.watermarkIndex
+	start, next, index := r.token.State, r.state, r.turn.watermarkIndex
 	var inRun *iterator.Continuation
 	switch batch, state := r.turn.firstBatch, &next.Sources[index]; {
 	case r.startsInsideRun():
@@ -169,7 +169,7 @@ func (r *walkRun) buildReverseToken() (*token.Token, api.NoPreviousReason) {
 	case batch == nil && state.HasRemainingRows() && state.Bound.Compare(start.Watermark.Key) <= 0:
 		return nil, api.NoPreviousScanning
 	}
-	turned, err := r.token.Reposition(plan.ReverseOrder(order))
+	turned, err := r.token.Reverse()
 	if err != nil {
 		return nil, api.NoPreviousTokenSize
 	}

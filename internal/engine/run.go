@@ -201,7 +201,12 @@ func (w *openedWalk) buildPage(merged *merge.Page, pageToken string, rowOffset i
 	page.Notices = w.listNotices()
 	page.Complete = len(page.UnavailableSources) == 0
 	page.hasFailedSource = len(merged.Failures) > 0
-	for _, index := range merge.ListDeferred(walkPlan.GetMergePlan(), merged.Next) {
+	if walkPlan.SlotBudget == 0 {
+		return page
+	}
+	deferred := merge.ListDeferred(walkPlan.GetMergePlan(), merged.Next)
+	page.DeferredSources = slices.Grow(page.DeferredSources, len(deferred))
+	for _, index := range deferred {
 		page.DeferredSources = append(page.DeferredSources, page.SourceNames[index])
 	}
 	return page

@@ -1,6 +1,8 @@
 package bookmark
 
 import (
+	"slices"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
@@ -87,10 +89,11 @@ func (r *Recorder) WasMergeCheap(rowCount int, hidesWork, rereadsTies func(index
 func (r *Recorder) SetRows(list *List, start *token.Token, page *merge.Page, scope Scope, define func(index int) *stream.Definition) error {
 	list.rows = page.Rows
 	list.digest = hashRows(page.Rows)
-	list.sources = make([]sourceReads, len(r.sources))
+	list.sources = slices.Grow(list.sources[:0], len(r.sources))[:len(r.sources)]
+	clear(list.sources)
 	list.StreamStart = nil
 	byteCount := 0
-	deliveredBySource := make([][]*iterator.Match, len(r.sources))
+	deliveredBySource := map[int][]*iterator.Match{}
 	for _, row := range page.Rows {
 		list.sources[row.SourceIndex].matchCount++
 		deliveredBySource[row.SourceIndex] = append(deliveredBySource[row.SourceIndex], row.Match)

@@ -42,11 +42,20 @@ type knownRow struct {
 var lastHead = Head{Key: iterator.LastKey, SourceRank: math.MaxInt}
 
 // listKnownRows returns the first rowCount rows that are known to follow, in order.
-func (m *timeMerge) listKnownRows(rowCount int) (known []knownRow) {
+func (m *timeMerge) listKnownRows(rowCount int) []knownRow {
+	known, end := make([]knownRow, 0, 3*rowCount), lastHead
+	keepFirstRows := func() {
+		slices.SortFunc(known, func(left, right knownRow) int { return left.compare(right.Head) })
+		known = known[:min(len(known), rowCount)]
+	}
 	for index := range m.heads {
+		if rowCount > 0 && len(known) >= 2*rowCount {
+			keepFirstRows()
+			end = known[rowCount-1].Head
+		}
 		current, state, head := &m.inputs[index], &m.state.Sources[index], m.heads[index]
 		switch {
-		case !m.isAvailable(index) || state.HasTimedOut:
+		case current.batch == nil && head.compare(end) > 0, !m.isAvailable(index) || state.HasTimedOut:
 		case current.batch != nil:
 			matches := current.batch.Matches[current.matchIndex:]
 			for matchIndex := range matches[:min(len(matches), rowCount)] {
@@ -60,8 +69,8 @@ func (m *timeMerge) listKnownRows(rowCount int) (known []knownRow) {
 			known = append(known, knownRow{head, index})
 		}
 	}
-	slices.SortFunc(known, func(left, right knownRow) int { return left.compare(right.Head) })
-	return known[:min(len(known), rowCount)]
+	keepFirstRows()
+	return known
 }
 
 // findHorizon returns a head up to which unchanged sources hold rowCount rows.

@@ -67,8 +67,9 @@ func ListSlotless(walkPlan *Plan, state *State) []bool {
 
 // ListDeferred returns the indexes of the sources that wait for a slot.
 func ListDeferred(walkPlan *Plan, state *State) []int {
-	var deferred []int
-	for index, isSlotless := range ListSlotless(walkPlan, state) {
+	slotless := ListSlotless(walkPlan, state)
+	deferred := make([]int, 0, len(slotless))
+	for index, isSlotless := range slotless {
 		current := &state.Sources[index]
 		if isSlotless && current.HasRemainingRows() && current.RowCount >= walkPlan.getOpeningRows(index) {
 			deferred = append(deferred, index)

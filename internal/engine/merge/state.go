@@ -112,43 +112,44 @@ const MaxRowCount = 1<<40 - 1
 
 // SourceState is the position of one source.
 type SourceState struct {
-	Status Status
 	// RowCount counts the rows consumed, whether or not they matched. Changes in the source never alter it.
 	RowCount int64
-	// AtEnd is true if no row follows.
-	AtEnd bool
 	// Continuation precedes the last RescanCount consumed rows, none of which matched. Only a batch from a gateway lacks
 	// a checkpoint after every row.
 	Continuation iterator.Continuation
 	RescanCount  int
-	// IsStalled is iterator.Batch.IsStalled for Continuation.
-	IsStalled bool
 	// Spacing is the last iterator.Batch.Spacing. It is only an estimate.
 	Spacing float64
+	// Bound does not come after the time of the source's next row, in a time order.
+	Bound iterator.Key
+	// MaxBound, unless it precedes Bound, does not precede the key of the next row.
+	MaxBound iterator.Key
+	// SeekKey, if HasSeekKey, follows the key of every delivered row. It may precede that of Continuation.
+	SeekKey iterator.Key
+
+	// The remaining fields are short, and need no padding in this order.
+
 	// StreamFormat is that of the replies that led to Continuation. The merge's caller sets it.
 	StreamFormat source.StreamFormat
+	// RowsPerMatch estimates the rows scanned for each match of a filtered source.
+	RowsPerMatch RowsPerEvent
+	// RowsPerDelivery estimates the rows that a time order delivers for each row of this source.
+	RowsPerDelivery RowsPerEvent
+	Status          Status
+	// AtEnd is true if no row follows.
+	AtEnd bool
+	// IsStalled is iterator.Batch.IsStalled for Continuation.
+	IsStalled bool
 	// HasTimedOut is true if the source's last request in this walk timed out.
 	HasTimedOut bool
 	// IsRecovering is true while the position is being sought again.
 	IsRecovering bool
 	// IsRestarted is true if the source is being read a second time.
 	IsRestarted bool
-	// RowsPerMatch estimates the rows scanned for each match of a filtered source.
-	RowsPerMatch RowsPerEvent
-
-	// Bound does not come after the time of the source's next row, in a time order.
-	Bound iterator.Key
-	// HasHead is true if that row was seen and matches.
+	// HasHead is true if the row at Bound was seen and matches.
 	HasHead bool
-	// RowsPerDelivery estimates the rows that a time order delivers for each row of this source.
-	RowsPerDelivery RowsPerEvent
-	// IsBursty is true if the source has lately had far more rows in a span of time than that estimate allows.
-	IsBursty bool
-
-	// MaxBound, unless it precedes Bound, does not precede the key of the next row.
-	MaxBound iterator.Key
-	// SeekKey, if HasSeekKey, follows the key of every delivered row. It may precede that of Continuation.
-	SeekKey    iterator.Key
+	// IsBursty is true if the source has lately had far more rows in a span of time than RowsPerDelivery allows.
+	IsBursty   bool
 	HasSeekKey bool
 	// MayRescan is true if an earlier page may have consumed the rows before the next match.
 	MayRescan bool

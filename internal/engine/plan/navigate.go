@@ -41,3 +41,13 @@ func (p *Plan) Reposition(order api.Order) *Plan {
 	}
 	return &repositioned
 }
+
+// HasKeysets reports whether a source has the class Keyset.
+func (p *Plan) HasKeysets() bool {
+	for index := range p.Sources {
+		if p.Sources[index].Method.Class == iterator.ClassKeyset {
+			return true
+		}
+	}
+	return false
+}

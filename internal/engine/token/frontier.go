@@ -113,7 +113,14 @@ func (r keyRange) selectShortestKey() iterator.Key {
 	return r.high
 }
 
-func (f *frontier) listSources(expected role) (indexes []int) {
+func (f *frontier) listSources(expected role) []int {
+	count := 0
+	for _, actual := range f.roles {
+		if actual == expected {
+			count++
+		}
+	}
+	indexes := make([]int, 0, count)
 	for index, actual := range f.roles {
 		if actual == expected {
 			indexes = append(indexes, index)

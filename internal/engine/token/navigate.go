@@ -28,6 +28,19 @@ func (t *Token) Reposition(order api.Order) (*Token, error) {
 	return &repositioned, nil
 }
 
+// Reverse is Reposition for the opposite order, for a token that is only encoded. With a catalog it shares the sources of t
+// unless one changes its class, since no token holds the order of a method.
+func (t *Token) Reverse() (*Token, error) {
+	order := plan.ReverseOrder(t.Plan.Order)
+	if !t.Plan.UsesCatalog || t.Plan.HasKeysets() {
+		return t.Reposition(order)
+	}
+	reversed := *t
+	reversed.Plan = new(*t.Plan)
+	reversed.Plan.Order = order
+	return &reversed, nil
+}
+
 // checkRepositionedSize returns a *BudgetError if some state of the repositioned plan of t might not fit.
 func (t *Token) checkRepositionedSize() error {
 	minimalWidth, _, maxSlotWidth := worstSizing.measure(t.Plan)

@@ -6,6 +6,8 @@ import "time"
 type Path struct {
 	// MinRoundTrip is zero if nothing is known.
 	MinRoundTrip time.Duration
-	// HasLoss is true if a packet was sent again, or has arrived out of order. The loss of the last packet of a response leaves no such trace.
+	// SentCount counts the packets with data, and LostCount those that had to be sent again.
+	SentCount, LostCount int64
+	// HasLoss is true if LostCount is positive, or a packet has arrived out of order. The loss of the peer's last packet leaves no such trace.
 	HasLoss bool
 }

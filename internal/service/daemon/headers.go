@@ -74,6 +74,9 @@ type meteredConnection struct {
 	headerBytes, chargedBytes int64
 }
 
+// NetConn returns the socket, as that of tls.Conn does.
+func (c *meteredConnection) NetConn() net.Conn { return c.Conn }
+
 // Read closes the connection if there is no memory for the header. An error alone would not do: net/textproto ignores
 // that of a peek, and would go on without the bytes that were read.
 func (c *meteredConnection) Read(buffer []byte) (int, error) {

@@ -67,6 +67,11 @@ func NewHTTPServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Log
 	return s
 }
 
+// SetConnectionContext sets http.Server.ConnContext. It precedes Serve.
+func (s *HTTPServer) SetConnectionContext(derive func(context.Context, net.Conn) context.Context) {
+	s.server.ConnContext = derive
+}
+
 // Serve returns the failure of listener, or nil once ctx is done. It then goes on serving until Drain.
 func (s *HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 	limitUnsentBytes(listener)

@@ -167,6 +167,7 @@ func (g *Gateway) serveListener(ctx context.Context, listener net.Listener) erro
 	}
 	g.logger.Info("listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "source_count", len(first.upstreamByName))
 	server := daemon.NewHTTPServer(g.followPeers(ctx), tlsConfig, g.logger)
+	server.SetConnectionContext(stripe.AttachSocket)
 	if err := server.Serve(ctx, listener); err != nil {
 		g.fleet.Close(0)
 		return err

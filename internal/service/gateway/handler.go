@@ -37,8 +37,8 @@ func (g *Gateway) buildRoutes() *http.ServeMux {
 		metricsHandler.ServeHTTP(writer, request)
 	}))
 	routes.Handle("GET /v1/sources/health", g.requireAccess(serveSourceHealth))
-	routes.Handle("POST /"+site.Path, g.requireAccess(g.serveSite))
-	routes.Handle("POST /"+native.GatewayStripePath, g.requireAccess(g.serveStripe))
+	routes.Handle("POST /"+site.Path, g.stripes.StatePath(g.requireAccess(g.serveSite)))
+	routes.Handle("POST /"+native.GatewayStripePath, g.stripes.StatePath(g.requireAccess(g.serveStripe)))
 	routes.Handle("POST /"+native.GatewayValuesPath, g.buildSummaryHandler(listValues))
 	routes.Handle("POST /"+native.GatewayScopesPath, g.buildSummaryHandler(fetchScope))
 	for endpoint, handler := range map[string]http.Handler{

@@ -103,7 +103,7 @@ func startServer(t testing.TB, listener net.Listener, hasTLS bool) *testServer {
 			s.dialCount.Add(1)
 		}
 	}
-	s.Server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: s, ConnState: countDial, ErrorLog: log.New(io.Discard, "", 0)}}
+	s.Server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: s.table.Load().StatePath(s), ConnContext: AttachSocket, ConnState: countDial, ErrorLog: log.New(io.Discard, "", 0)}}
 	if hasTLS {
 		s.EnableHTTP2, s.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 		s.StartTLS()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 	"github.com/fedsearch/fedsearch/internal/transport/httppool"
 )
 
@@ -38,7 +39,8 @@ type Link struct {
 	id string
 	// maxWriteInterval is the longest time between two writes of a reply.
 	maxWriteInterval time.Duration
-	// A benchmark replaces maxSpacing and selectShape.
+	// Tests replace inspectPath, and a benchmark maxSpacing and selectShape.
+	inspectPath func(net.Conn) rawconn.Path
 	maxSpacing  time.Duration
 	selectShape func(requestBytes int, reply replySize, needsParity bool) Shape
 	ctx         context.Context //nolint:containedctx // It ends the maintenance and the probes at Close.
@@ -78,7 +80,7 @@ type Server struct {
 
 // NewLink returns a link without servers. Each must begin a reply at once, and then write at least once in each maxWriteInterval.
 func NewLink(maxWriteInterval time.Duration) *Link {
-	l := &Link{id: rand.Text(), maxWriteInterval: maxWriteInterval, maxSpacing: maxSpacing, selectShape: selectShape}
+	l := &Link{id: rand.Text(), maxWriteInterval: maxWriteInterval, inspectPath: rawconn.InspectPath, maxSpacing: maxSpacing, selectShape: selectShape}
 	l.path.load = processLoad
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
@@ -161,6 +163,19 @@ func (s *Server) planRequest(request *Request) (first reference) {
 		first.spacing = min(first.flushDelay/time.Duration(shape.countStripes()-1), l.maxSpacing).Round(time.Millisecond)
 	}
 	return first
+}
+
+// recordHeader is called as soon as header has arrived on connection.
+func (l *Link) recordHeader(header http.Header, connection usedConnection) {
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if header.Get(lossHeader) != "" {
+		l.path.parityReplyCount = max(l.path.parityReplyCount, statedLossReplyCount)
+	}
+	if connection.isReused {
+		l.path.queue.addHeader(header, now.Sub(connection.sendTime), now)
+	}
 }
 
 // usedConnection is the connection that carries a request.

@@ -23,6 +23,8 @@ const (
 	// A loss starts a trial of trialReplyCount replies in stripes. Each late stripe adds replyCountPerLoss, up to maxReplyCount.
 	// At 0.3% loss, one reply in 15 to 30 has a late stripe.
 	trialReplyCount, replyCountPerLoss, maxReplyCount = 150, 300, 1500
+	// statedLossReplyCount replies have parity after one with lossHeader.
+	statedLossReplyCount = 30
 
 	// Each reply in stripes earns replacementRatio of a new connection. Unbounded replacements ended in storms of handshakes.
 	replacementRatio, replacementBurst = 0.25, 8
@@ -43,6 +45,7 @@ type pathState struct {
 	// roundTrip is the least recent time to the header of a reply, as of roundTripTime.
 	roundTrip     time.Duration
 	roundTripTime time.Time
+	queue         queueMeter
 	// isDistant is true if the kernel's own round trip is at least minRoundTrip, so that slow start delays a large reply.
 	isDistant bool
 	// unconfirmedCount is positive for confirmationReplyCount whole replies after one that has shown a loss.
@@ -80,8 +83,13 @@ func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
 	if now.Before(s.suspensionEndTime) || s.getLateShare() > minOverloadShare {
 		return false, false
 	}
-	return s.parityReplyCount > 0, s.parityReplyCount > 0 || s.isDistant
+	needsParity = s.parityReplyCount > 0 && !s.isFull()
+	return needsParity, needsParity || s.isDistant
 }
+
+// isFull reports whether the link has no bandwidth for parity. A path that the kernel does not see leads through a further process, whose
+// delays would pass for a queue.
+func (s *pathState) isFull() bool { return s.isDistant && s.queue.queuedShare > maxQueuedShare }
 
 // getFlushDelay returns what a reply can wait for further writes without a noticeable cost.
 func (s *pathState) getFlushDelay() time.Duration { return min(s.roundTrip/10, maxFlushDelay) }
@@ -104,10 +112,15 @@ func (s *pathState) getLateShare() float64 {
 }
 
 func (s *pathState) addRoundTrip(sample time.Duration, now time.Time) {
-	if !s.roundTripTime.IsZero() {
-		sample = min(sample, s.roundTrip+now.Sub(s.roundTripTime)/roundTripDrift)
+	s.roundTrip, s.roundTripTime = filterMinimum(s.roundTrip, s.roundTripTime, sample, now), now
+}
+
+// filterMinimum returns the least recent sample. previousTime is zero for the first.
+func filterMinimum(previous time.Duration, previousTime time.Time, sample time.Duration, now time.Time) time.Duration {
+	if previousTime.IsZero() {
+		return sample
 	}
-	s.roundTrip, s.roundTripTime = sample, now
+	return min(sample, previous+now.Sub(previousTime)/roundTripDrift)
 }
 
 // recordWholeReply takes the filter of the reply's server, since the replies of another would hide the stall of a process.
@@ -117,6 +130,7 @@ func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilt
 		s.addRoundTrip(outcome.headerDelay, now)
 	}
 	if s.roundTrip < minRoundTrip {
+		s.ownLoad.addReply(false) // Only a refusal makes a near link slow.
 		return
 	}
 	// A reply that never began, or had a new connection, counts once no proxy's handshake can explain its delay.
@@ -168,7 +182,7 @@ func (s *pathState) countStripedReply() {
 }
 
 func (s *pathState) withdrawReplacement() bool {
-	if s.spentReplacements > replacementBurst-1 || s.getLateShare() > maxDialShare {
+	if s.spentReplacements > replacementBurst-1 || s.getLateShare() > maxDialShare || s.isFull() {
 		return false
 	}
 	s.spentReplacements++

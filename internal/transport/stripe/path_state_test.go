@@ -2,7 +2,11 @@ package stripe
 
 import (
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -97,6 +101,17 @@ func TestSlowServerGetsNoStripesWhileOtherLinksArePrompt(t *testing.T) {
 	assert.False(t, state.withdrawReplacement())
 }
 
+func TestRefusalMakesANearLinkSlowOnlyBriefly(t *testing.T) {
+	link := NewLink(time.Second)
+	server := link.AddServer(nil, nil)
+	server.RecordOverload()
+	assert.True(t, link.IsSlow())
+	for range 2 * loadSampleCount {
+		link.path.recordWholeReply(wholeOutcome{headerDelay: time.Millisecond, isAnswered: true, isReused: true}, &server.isolation, time.Now())
+	}
+	assert.False(t, link.IsSlow())
+}
+
 func TestParityEndsWithTheLosses(t *testing.T) {
 	state := pathState{load: &loadMeter{}}
 	for range 100 {
@@ -141,6 +156,59 @@ func TestCongestionSuspendsStripesButOneStallDoesNot(t *testing.T) {
 	now = now.Add(minSuspension)
 	assert.False(t, recordReplies(200, 10*time.Millisecond, 2*testRoundTrip))
 	assert.Equal(t, 4*minSuspension, state.suspension)
+}
+
+func TestQueueOfTheNetworkStopsParityButASlowServerDoesNot(t *testing.T) {
+	state, now := pathState{load: &loadMeter{}, parityReplyCount: 100, isDistant: true}, time.Now()
+	recordHeaders := func(serverDelay, queueDelay time.Duration) (needsParity bool) {
+		header := http.Header{serverDelayHeader: {strconv.FormatInt(serverDelay.Microseconds(), 10)}}
+		for range 2 * queueSampleCount {
+			state.queue.addHeader(header, testRoundTrip+serverDelay+queueDelay, now)
+		}
+		needsParity, needsStripes := state.getNeeds(now)
+		assert.True(t, needsStripes)
+		assert.Equal(t, needsParity, state.withdrawReplacement())
+		return needsParity
+	}
+	assert.True(t, recordHeaders(time.Millisecond, 0))
+	assert.True(t, recordHeaders(4*minQueueDelay, minQueueDelay/2))
+	assert.False(t, recordHeaders(time.Millisecond, 2*minQueueDelay))
+	assert.True(t, recordHeaders(time.Millisecond, 0))
+}
+
+func TestServerStatesTheLossOfAllItsDistantSockets(t *testing.T) {
+	var meter lossMeter
+	addSockets := func(socketCount int, path rawconn.Path) (isLossy bool) {
+		for range socketCount {
+			socket := &acceptedSocket{}
+			meter.addPath(socket, path)
+			isLossy = meter.addPath(socket, path) // The counters have not changed.
+		}
+		return isLossy
+	}
+	assert.False(t, addSockets(100, rawconn.Path{MinRoundTrip: time.Millisecond, SentCount: 300, LostCount: 1}), "local sockets")
+	assert.False(t, addSockets(1, rawconn.Path{MinRoundTrip: testRoundTrip, SentCount: 300, LostCount: 100}), "one socket")
+	assert.True(t, addSockets(10, rawconn.Path{MinRoundTrip: testRoundTrip, SentCount: 300, LostCount: 1}))
+	assert.False(t, addSockets(100, rawconn.Path{MinRoundTrip: testRoundTrip, SentCount: 300}))
+
+	link := NewLink(time.Second)
+	link.recordHeader(http.Header{}, usedConnection{})
+	assert.Zero(t, link.path.parityReplyCount)
+	link.recordHeader(http.Header{lossHeader: {"1"}}, usedConnection{})
+	assert.Equal(t, statedLossReplyCount, link.path.parityReplyCount)
+}
+
+func TestResponseStatesItsTimeInTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder := httptest.NewRecorder()
+		NewTable(1).StatePath(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			for range 2 {
+				time.Sleep(7 * time.Millisecond)
+				_, _ = writer.Write([]byte("row"))
+			}
+		})).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/", nil))
+		assert.Equal(t, "7000", recorder.Header().Get(serverDelayHeader))
+	})
 }
 
 func TestClientsShareTheConnectionsOfAServer(t *testing.T) {

@@ -17,6 +17,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 const pollInterval = 5 * time.Millisecond
@@ -232,12 +234,32 @@ func TestCleanLinkOpensNoConnectionForStripes(t *testing.T) {
 	server, client := startLocalServer(t, false)
 	server.intercept.Store(new(func(http.ResponseWriter, *http.Request, http.HandlerFunc) { t.Error("a stripe was requested") }))
 	client.link.path.addRoundTrip(time.Millisecond, time.Now()) // On a busy machine, the first reply could suggest a distant server.
+	client.link.inspectPath = func(net.Conn) rawconn.Path { return rawconn.Path{MinRoundTrip: minRoundTrip - 1} }
 	for range 50 {
 		require.NoError(t, client.fetchReply(t, testRequest{byteCount: 50_000, writeCount: 2}))
 	}
 	client.link.ExpectPeakBytes(50_000)
 	size, _ := client.pool.Reserve(0, 0)
 	assert.Zero(t, size)
+}
+
+func TestDistantServerGetsStripesWithoutALateReply(t *testing.T) {
+	t.Parallel()
+	server, client := startLocalServer(t, false)
+	client.link.inspectPath = func(net.Conn) rawconn.Path { return rawconn.Path{MinRoundTrip: minRoundTrip} }
+	client.link.path.addRoundTrip(time.Millisecond, time.Now()) // On a busy machine, the first reply could suggest a loss.
+	var hasStripes atomic.Bool
+	server.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, next http.HandlerFunc) {
+		if asked, _ := parseReference(request.URL.RawQuery); !asked.isProbe {
+			assert.Equal(t, Shape{DataCount: 2}, asked.shape)
+			hasStripes.Store(true)
+		}
+		next(writer, request)
+	}))
+	for deadline := time.Now().Add(testTimeout); !hasStripes.Load(); {
+		require.True(t, time.Now().Before(deadline))
+		require.NoError(t, client.fetchReply(t, testRequest{byteCount: client.maxBytes, writeCount: 2}))
+	}
 }
 
 func TestSpareConnectionsHaveHadARequest(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
-
-	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 // stripedReply is the requests for the stripes of one reply.
@@ -82,6 +80,9 @@ func (r *stripedReply) receiveStripe(ctx context.Context, asked reference) {
 	if !connection.isReused {
 		r.hasNewConnection.Store(true)
 	}
+	if asked.index == 0 { // The others may wait behind it.
+		l.recordHeader(response.Header, connection)
+	}
 	lateness, err := r.measureLateness(false), errNotJoined
 	if r.acceptHeader(response.Header) {
 		lateness, err = r.readStripe(asked.index, response.Body)
@@ -93,7 +94,7 @@ func (r *stripedReply) receiveStripe(ctx context.Context, asked reference) {
 	isLate := lateness > l.path.getLossDelay() && connection.isReused
 	shouldReplace := isLate && l.path.withdrawReplacement()
 	l.mutex.Unlock()
-	if isLate && mayHaveLoss(rawconn.InspectPath(connection.socket)) {
+	if isLate && mayHaveLoss(l.inspectPath(connection.socket)) {
 		r.lateCount.Add(1)
 	}
 	if shouldReplace {

@@ -23,6 +23,7 @@ type replyKey [sha256.Size]byte
 type Table struct {
 	serverID       string
 	maxStripeCount int
+	loss           lossMeter
 
 	mutex sync.Mutex
 	// replyByKey holds nil for a reply that has ended.

@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"time"
-
-	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 // wholeReply measures a reply without stripes.
@@ -30,6 +28,7 @@ func (s *Server) sendWhole(ctx context.Context, request *Request) (*http.Respons
 		reply.recordOutcome()
 		return nil, err
 	}
+	s.link.recordHeader(response.Header, connection)
 	reply.content, response.Body = response.Body, reply
 	return response, nil
 }
@@ -54,8 +53,8 @@ func (r *wholeReply) Close() error {
 }
 
 func (r *wholeReply) recordOutcome() {
-	r.path = rawconn.InspectPath(r.socket)
 	l := r.server.link
+	r.path = l.inspectPath(r.socket)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if r.path.MinRoundTrip > 0 {

@@ -1,0 +1,36 @@
+package stripe
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+)
+
+const (
+	// serverDelayHeader holds the microseconds from the start of a handler to its first write.
+	serverDelayHeader = "Fedsearch-Server-Delay"
+	// A header has waited in a queue if the network took minQueueDelay longer than its least recent time.
+	minQueueDelay = 10 * time.Millisecond
+	// queueMeter averages over about queueSampleCount headers. A link counts as full above maxQueuedShare.
+	queueSampleCount, maxQueuedShare = 32, 0.2
+)
+
+// queueMeter finds a link that has no bandwidth for parity. Its queue delays packets before it drops any, which random loss does not.
+type queueMeter struct {
+	// roundTrip excludes the time in the server, and is as of roundTripTime.
+	roundTrip     time.Duration
+	roundTripTime time.Time
+	queuedShare   float64
+}
+
+// addHeader takes the header of a response that has arrived delay after its request was sent.
+func (m *queueMeter) addHeader(header http.Header, delay time.Duration, now time.Time) {
+	microseconds, err := strconv.ParseUint(header.Get(serverDelayHeader), 10, 32)
+	if delay -= time.Duration(microseconds) * time.Microsecond; err != nil || delay < 0 {
+		return
+	}
+	m.roundTrip, m.roundTripTime = filterMinimum(m.roundTrip, m.roundTripTime, delay, now), now
+	if m.queuedShare -= m.queuedShare / queueSampleCount; delay > m.roundTrip+minQueueDelay {
+		m.queuedShare += 1.0 / queueSampleCount
+	}
+}

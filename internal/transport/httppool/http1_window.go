@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// maxOpenIdleTime is below the time between a reply's end and the next request from which the server halves its window.
+const maxOpenIdleTime = minRetransmissionTimeout - 10*time.Millisecond
+
 // acquireFast returns a connection with an open window, or nil. It waits for a busy one if each has at most one
 // waiter and slow start has been taking longer than that wait. Otherwise a further connection opens its window.
 func (p *http1Pool) acquireFast(ctx context.Context) *connection {
@@ -15,7 +18,7 @@ func (p *http1Pool) acquireFast(ctx context.Context) *connection {
 	}
 	if len(p.fastIdle) > 0 {
 		defer p.mutex.Unlock()
-		return p.takeFast(len(p.fastIdle) - 1)
+		return p.takeFast(p.selectFast(time.Now()))
 	}
 	maxWait := p.roundTrip.get() * 3 / 2
 	if p.fastWaiters.Len() >= p.busyFastCount || time.Duration(p.slowStartDuration.Load()) < maxWait {
@@ -25,6 +28,16 @@ func (p *http1Pool) acquireFast(ctx context.Context) *connection {
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	return p.waitForGrant(ctx, &p.fastWaiters).connection
+}
+
+// selectFast returns the index in fastIdle of the connection that has been idle longest without losing any of its window, or else of the
+// most recent one. Such turns keep about twice the windows open that the mean load needs, and a stack only those.
+func (p *http1Pool) selectFast(now time.Time) int {
+	index := slices.IndexFunc(p.fastIdle, func(c *connection) bool { return now.Sub(c.activeTime) < maxOpenIdleTime })
+	if index < 0 {
+		return len(p.fastIdle) - 1
+	}
+	return index
 }
 
 func (p *http1Pool) takeFast(index int) *connection {

@@ -117,6 +117,7 @@ func (l *limitShare) serveVote(asked voteRequest, linkClosure <-chan struct{}) v
 	}
 	defer l.updateShare()
 	reply := voteReply{IsGranted: l.ownVote.apply(asked, linkClosure, l.needsOwnVote, time.Now()), UsedSlotCount: l.activeCount}
+	reply.IsNew = !l.hasJoined && l.activeCount == 0
 	if l.waitingCount > 0 || l.permits.IsRateSpent() {
 		reply.UsedSlotCount = l.source.policy.GetDeclaredLimits().MaxConcurrency
 	}
@@ -224,11 +225,11 @@ func (l *limitShare) requestVote(voter *link.Peer, vote *remoteVote) {
 	vote.isRequested = true
 	go func() {
 		status := receiveVote(sent, voter)
-		usedSlotCount := sent.result.Vote.UsedSlotCount
+		reply := sent.result.Vote
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if vote.pendingSequence == sequence {
-			*vote = remoteVote{status: status, endTime: endTime, usedSlotCount: usedSlotCount, isRequested: true}
+			*vote = remoteVote{status: status, endTime: endTime, usedSlotCount: reply.UsedSlotCount, isNew: reply.IsNew, isRequested: true}
 			l.updateShare()
 		}
 		if status == voteDenied {
@@ -297,7 +298,7 @@ func (l *limitShare) countVotes(now time.Time) (voteCount, voterCount int, endTi
 		if (isGranted || isAbsent) && vote.endTime.Before(endTime) {
 			endTime = vote.endTime
 		}
-		isUncontested = isUncontested && vote.status != voteUnknown && vote.status != voteDenied
+		isUncontested = isUncontested && vote.status != voteUnknown && (vote.status != voteDenied || vote.isNew)
 	}
 	l.hasJoined = l.hasJoined || isUncontested || now.Sub(l.creationTime) > leaseDuration+l.source.policy.GetTimeout()
 	if isVoter || voterCount == 0 {

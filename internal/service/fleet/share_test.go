@@ -419,3 +419,35 @@ func TestRequestThatOutlivesItsCancellationKeepsItsSlot(t *testing.T) {
 func TestRequestThatOutlivesItsTimeoutKeepsItsSlot(t *testing.T) {
 	knownbug.Run(t, `"2" is not less than or equal to "1"`, func(t *testing.T) { checkSlotOfUnfinishedRequest(t, time.Hour, 2*testTimeout) })
 }
+
+func TestNewNodesThatBothClaimASourceDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	nodes := startFleet(t, 2, fourSlots)
+	for _, n := range nodes {
+		n.sourceTimeout = time.Hour // A node joins after this time in any case.
+		n.setSource(fourSlots)
+	}
+	connectNodes(t, nodes)
+	addWaitingRequests := func(n *testNode, count int) {
+		n.source.share.mutex.Lock()
+		defer n.source.share.mutex.Unlock()
+		n.source.share.waitingCount += count
+		n.source.share.needsOwnVote = true
+	}
+	for _, n := range nodes {
+		addWaitingRequests(n, 1) // Each share needs its own vote before it receives the request of the other.
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var claims errgroup.Group
+	for _, n := range nodes {
+		claims.Go(func() error {
+			release, err := n.source.share.acquire(ctx, scheduler.Call{})
+			if addWaitingRequests(n, -1); err == nil {
+				release()
+			}
+			return err
+		})
+	}
+	require.NoError(t, claims.Wait())
+}

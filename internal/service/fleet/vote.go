@@ -31,6 +31,8 @@ type voteReply struct {
 	IsGranted bool
 	// UsedSlotCount is the most requests that the voter's own share has in flight, or may yet admit without asking for a permit.
 	UsedSlotCount int
+	// IsNew is true if the voter has not joined and has no request in flight. Two such nodes would otherwise wait for each other.
+	IsNew bool
 }
 
 // localVote is the last request for which this node has lent its own vote.
@@ -86,8 +88,9 @@ type remoteVote struct {
 	// status is valid until endTime.
 	status  voteStatus
 	endTime time.Time
-	// usedSlotCount is voteReply.UsedSlotCount.
+	// usedSlotCount and isNew are those of the voteReply.
 	usedSlotCount int
+	isNew         bool
 	// pendingSequence is that of the request whose answer is awaited, or 0.
 	pendingSequence uint64
 	// isRequested is true from a request for the vote until its return.

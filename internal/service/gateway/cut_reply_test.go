@@ -43,7 +43,6 @@ func cutNextReply(t *testing.T, remote *testSite) (isCut *atomic.Bool) {
 }
 
 func TestCutReplyChangesNoToken(t *testing.T) {
-	t.Parallel()
 	var entries []string
 	for seed, settings := range []federation.Settings{
 		{"max_page_size": 20}, {"cursor_style": "offset", "tie_rows": 30, "max_page_size": 30}, {"pushdown": "none", "ordered_by_id": true},
@@ -88,7 +87,6 @@ func TestCutReplyOfASourceThatChangesLosesAndRepeatsNoRow(t *testing.T) {
 }
 
 func TestStripeThatIsCutBeforeTheOthersBeginFailsNoPage(t *testing.T) {
-	t.Parallel()
 	_, entry := serveSimulator(t, federation.Settings{"row_count": 300, "mean_row_bytes": 1000})
 	expected := newWalk(newEngine(t, entry), "*", api.OrderNewest, 100).readRows(t, math.MaxInt)
 	opened, err := loadGateway(t, "source_timeout: 1m", entry, io.Discard)

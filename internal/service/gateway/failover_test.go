@@ -37,7 +37,6 @@ func checkFirstPages(t *testing.T, node *engine.Engine, pageCount int, expected 
 }
 
 func TestFaultyReplicaFailsNoPageAndIsAvoidedUntilItRecovers(t *testing.T) {
-	t.Parallel()
 	_, entry := serveSimulator(t, federation.Settings{"row_count": 100})
 	expected := newWalk(newEngine(t, entry), "*", api.OrderNewest, 10).readRows(t, 10)
 	closed := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
@@ -119,7 +118,6 @@ func TestReplicaThatIsDownHidesNoScopeAndIsDiagnosed(t *testing.T) {
 }
 
 func TestLossyLinkGetsStripesAndChangesNoRow(t *testing.T) {
-	t.Parallel()
 	_, entry := serveSimulator(t, federation.Settings{"row_count": 300})
 	expected := newWalk(newEngine(t, entry), "*", api.OrderNewest, 100).readRows(t, math.MaxInt)
 	opened, err := loadGateway(t, "source_timeout: 1m", entry, io.Discard)

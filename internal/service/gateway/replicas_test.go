@@ -87,7 +87,6 @@ func walkToEnd(t *testing.T, current *walk) []string {
 }
 
 func TestReplicasShareTheLimitsOfASource(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		maxConcurrency int
 		hasPeers       bool

@@ -149,7 +149,6 @@ func serveUnevenSources(t testing.TB, seed int) (entries []string) {
 
 func TestPageTakesOneRequestToEachSite(t *testing.T) {
 	skipIfShort(t)
-	t.Parallel()
 	sites := []*testSite{startSite(t, 1, serveUnevenSources(t, 1)...), startSite(t, 1, serveUnevenSources(t, 2)...)}
 	node := newEngine(t, slices.Concat(sites[0].entries, sites[1].entries)...)
 	for _, order := range allOrders {
@@ -356,7 +355,6 @@ func TestFrozenReplicaIsAvoidedWithoutHedges(t *testing.T) {
 }
 
 func TestProfileHoldsTheWorkAtASite(t *testing.T) {
-	t.Parallel()
 	simulator, entry := serveSimulator(t, federation.Settings{"row_count": 3000, "service_time": "20ms"})
 	node := newEngine(t, startSite(t, 1, entry).entries...)
 	request := api.SearchRequest{Query: "zebra"}

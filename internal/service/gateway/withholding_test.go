@@ -33,7 +33,6 @@ func editSiteRequests(t *testing.T, remote *testSite, edit func(*site.Request), 
 }
 
 func TestWithheldContentChangesNoPage(t *testing.T) {
-	t.Parallel()
 	var entries []string
 	for index := range 12 {
 		_, entry := serveSimulator(t, federation.Settings{"seed": index + 1, "row_count": 20 + 30*index, "tie_rows": 1 + index%3*5})
@@ -81,7 +80,6 @@ func TestWithheldContentChangesNoPage(t *testing.T) {
 }
 
 func TestFailureThatMovesThePageEndIsAwaitedOnce(t *testing.T) {
-	t.Parallel()
 	var sites []*testSite
 	var entries []string
 	for index := range 2 {

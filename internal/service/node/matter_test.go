@@ -63,8 +63,9 @@ func startMatterSource(t *testing.T) *matterSource {
 	return s
 }
 
+// formatEntry turns hedging off, since a hedge would add to servedRowCount.
 func (s *matterSource) formatEntry(name string) string {
-	return fmt.Sprintf("  - {name: %s, type: native, url: '%s', fields: {text: {type: text}, custodian: {type: keyword}}}\n", name, s.URL)
+	return fmt.Sprintf("  - {name: %s, type: native, url: '%s', hedging: off, fields: {text: {type: text}, custodian: {type: keyword}}}\n", name, s.URL)
 }
 
 func startMatterNode(t *testing.T, sources ...*matterSource) *process {

@@ -359,7 +359,7 @@ func (w *folderWalk) buildPage(plan searchPlan, prefetched *prefetch) (result pa
 			if found == nil {
 				found = w.newMessage(searched.folder, uid)
 			}
-			position.uid = uid
+			position.uid, position.upcoming = uid, nil
 			position.spacing = plan.end.spacing
 			// Matches come in runs, as those of a period do, so the known ones say more than the mean.
 			if count := max(w.Limit, minSpacingCount); index+count < len(searched.matches) {

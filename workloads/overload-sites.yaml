@@ -5,9 +5,9 @@ federation: {preset: random, source_count: 150, seed: 903, defaults: {encodings:
 seed: 901
 engines: {count: 6, cores: 1}
 warm_up: 3s
-duration: 16s
+duration: 15s
 attempt_timeout: 12s
 page_timeout: 12s
 groups:
-  - {name: interleave, walks: 12000, rate: 80, final_rate: 1600, start_page: 5, variants: 8, queries: &queries {"custodian:$custodian": 1}}
-  - {name: newest, order: newest, walks: 3000, rate: 20, final_rate: 400, start_page: 5, variants: 8, queries: *queries}
+  - {name: interleave, walks: 12000, rate: 400, final_rate: 2400, start_page: 5, variants: 8, queries: &queries {"custodian:$custodian": 1}}
+  - {name: newest, order: newest, walks: 3000, rate: 100, final_rate: 600, start_page: 5, variants: 8, queries: *queries}

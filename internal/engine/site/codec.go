@@ -33,8 +33,8 @@ const (
 	blockHeaderBytes = 4
 	// These bits of a block's header mark its compression.
 	zstdFlag, s2Flag = 1 << 31, 1 << 30
-	// A block of up to maxS2BlockBytes fits in an initial congestion window with S2, which takes a quarter of zstd's CPU time.
-	maxS2BlockBytes = 24 << 10
+	// A block of up to smallBlockBytes fits in an initial congestion window with S2, which takes a quarter of zstd's CPU time.
+	smallBlockBytes, maxS2BlockBytes = 24 << 10, 1 << 20
 	// minCompressedBlockBytes is the size below which compression saves less than its header.
 	minCompressedBlockBytes = 400
 	// readStepBytes is the memory that a block's header can claim before any of its bytes have arrived.
@@ -122,6 +122,8 @@ func (s *Stream) validate(filterCount int) error {
 
 // BlockWriter gathers the frames of one block.
 type BlockWriter struct {
+	// SavesCPU selects S2 for a block of up to maxS2BlockBytes, which then takes a third more bytes.
+	SavesCPU bool
 	// buffer is empty, or starts with the space of the header.
 	buffer []byte
 }
@@ -143,7 +145,7 @@ func (w *BlockWriter) TakeBlock(mayCompress bool) []byte {
 	header := uint32(end - blockHeaderBytes)
 	switch frames := w.buffer[blockHeaderBytes:]; {
 	case !mayCompress || len(frames) < minCompressedBlockBytes:
-	case len(frames) <= maxS2BlockBytes:
+	case len(frames) <= smallBlockBytes || w.SavesCPU && len(frames) <= maxS2BlockBytes:
 		w.buffer = slices.Grow(w.buffer, blockHeaderBytes+s2.MaxEncodedLen(len(frames)))
 		block = w.buffer[end:cap(w.buffer)]
 		block = block[:blockHeaderBytes+len(s2.Encode(block[blockHeaderBytes:], frames))]

@@ -189,3 +189,16 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestBlockWriterThatSavesCPUUsesS2AsFarAsTheReaderAcceptsIt(t *testing.T) {
+	for fieldBytes, expectedFlag := range map[int]uint32{maxS2BlockBytes / 2: s2Flag, maxS2BlockBytes: zstdFlag} {
+		batch, writer := newTestBatch(3), BlockWriter{SavesCPU: true}
+		batch.Matches[0].Fields = fmt.Appendf(nil, `{"text":"%s"}`, bytes.Repeat([]byte("a"), fieldBytes))
+		writer.AddFrame(newTestRequest().NewBatchFrame(0, batch))
+		encoded := writer.TakeBlock(true)
+		require.Equal(t, expectedFlag, binary.BigEndian.Uint32(encoded)&(s2Flag|zstdFlag))
+		frame, err := readTestFrame(encoded)
+		require.NoError(t, err)
+		require.Equal(t, batch.Matches, frame.Batch.Matches)
+	}
+}

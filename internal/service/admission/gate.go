@@ -176,6 +176,20 @@ func (g *Gate) PauseStream(ctx context.Context) {
 	}
 }
 
+// IsShedding reports whether the gate refuses the requests that exceed its queue.
+func (g *Gate) IsShedding() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isProbing && g.isShedding
+}
+
+// IsBusy reports whether requests wait for the CPU or are being refused.
+func (g *Gate) IsBusy() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.isProbing && (g.queue.waiters.Len() > 0 || g.isShedding || g.controller.getCurrentLag(time.Now()) > standingLag)
+}
+
 func (g *Gate) isContended() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

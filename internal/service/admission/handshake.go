@@ -62,16 +62,11 @@ func (g *Gate) waitForHandshake(ctx context.Context, host string) error {
 		return ErrOverloaded
 	}
 	defer waiting.turn.Release(1)
-	return sleep.For(ctx, waiting.limiter.ReserveN(time.Now(), g.getHandshakeWeight()).Delay())
-}
-
-func (g *Gate) getHandshakeWeight() int {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.isProbing && g.isShedding {
-		return shedHandshakeWeight
+	weight := 1
+	if g.IsShedding() {
+		weight = shedHandshakeWeight
 	}
-	return 1
+	return sleep.For(ctx, waiting.limiter.ReserveN(time.Now(), weight).Delay())
 }
 
 func (g *Gate) getHandshakeQueue(host string) *handshakeQueue {

@@ -100,10 +100,3 @@ func (g *Gate) EndStream(load *SourceLoad, cost time.Duration) {
 	load.usage = load.getUsage(now) + cost.Seconds()
 	g.allSources.usage = g.allSources.getUsage(now) + cost.Seconds()
 }
-
-// IsBusy reports whether requests wait for the CPU or are being refused.
-func (g *Gate) IsBusy() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.isProbing && (g.queue.waiters.Len() > 0 || g.isShedding || g.controller.getCurrentLag(time.Now()) > standingLag)
-}

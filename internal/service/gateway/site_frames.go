@@ -26,8 +26,9 @@ var blockWriterPool = sync.Pool{New: func() any { return &site.BlockWriter{} }}
 
 // frameSender writes the frames and the heartbeats of one site reply. It is safe for concurrent use.
 type frameSender struct {
-	writer      http.ResponseWriter
-	mayCompress bool
+	writer http.ResponseWriter
+	// savesCPU is that of site.BlockWriter.
+	mayCompress, savesCPU bool
 	// cancel is called once a write has failed.
 	cancel context.CancelFunc
 
@@ -119,6 +120,7 @@ func (s *frameSender) writeBlock(shouldFlush bool) {
 	s.withholder.Withhold()
 	s.withholder.Reset()
 	block := blockWriterPool.Get().(*site.BlockWriter)
+	block.SavesCPU = s.savesCPU
 	frameBytes := 1
 	for _, frame := range s.pending {
 		block.AddFrame(frame)

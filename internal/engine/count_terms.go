@@ -86,7 +86,7 @@ func (r *termReport) parseTerms(parser *queryParser) error {
 	predicateCount := 0
 	for index := range r.Terms {
 		stored := &r.Terms[index]
-		parsed, problem := parser.parse(stored.Typed)
+		parsed, problem := parser.parseTerm(stored.Typed)
 		if problem != nil {
 			invalidTerms = append(invalidTerms, api.InvalidTerm{Index: index, Term: stored.Typed, Detail: problem.Detail, Position: problem.Position})
 			details = append(details, fmt.Sprintf("term %d, %.64q: %s", index+1, stored.Typed, problem.Detail))

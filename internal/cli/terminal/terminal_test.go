@@ -1,8 +1,11 @@
 package terminal
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"net"
+	"net/http"
 	"net/url"
 	"strings"
 	"syscall"
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
 )
 
 func TestFormatTableAlignsWideTextAndRemovesControls(t *testing.T) {
@@ -62,4 +66,11 @@ func TestProgressShowsBarWhileTotalHolds(t *testing.T) {
 func TestFormatErrorExplainsARefusedConnection(t *testing.T) {
 	refused := &net.OpError{Op: "dial", Addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 8080}, Err: syscall.ECONNREFUSED}
 	assert.Contains(t, FormatError(&url.Error{Op: "Post", Err: refused}, ""), "no server listens on 127.0.0.1:8080; check --server")
+}
+
+func TestFormatErrorExplainsAMismatchOfTLS(t *testing.T) {
+	untrusted := &url.Error{Op: "Post", Err: &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}}}
+	assert.Contains(t, FormatError(untrusted, ""), "SSL_CERT_FILE")
+	assert.Contains(t, FormatError(&api.Problem{Code: client.CodeHTTPError, Status: http.StatusBadRequest}, ""), "https://")
+	assert.NotContains(t, FormatError(&api.Problem{Code: api.CodeInvalidRequest, Status: http.StatusBadRequest}, ""), "https://")
 }

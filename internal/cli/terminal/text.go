@@ -5,11 +5,13 @@ package terminal
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"syscall"
@@ -19,6 +21,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
 )
 
 // defaultWidth is the width of output that does not go to a terminal.
@@ -85,6 +88,12 @@ func FormatError(err error, query string) string {
 		if problem.Code == api.CodeUnauthenticated {
 			message += "\nSign in with: fedsearch login --server URL"
 		}
+		if problem.Code == client.CodeHTTPError && problem.Status == http.StatusBadRequest {
+			message += "\nIf the server uses TLS, --server must start with https://."
+		}
+	}
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		message += "\nAdd the server's certificate authority to those of the system. On Linux, SSL_CERT_FILE can name its PEM file instead."
 	}
 	return message
 }

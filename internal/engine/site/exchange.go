@@ -65,10 +65,10 @@ func serveReaders(ctx context.Context, template Request, readers []*Reader) {
 		for _, reader := range readers {
 			x.streams = append(x.streams, openStream{reader: reader, span: reader.options.Profile.StartRequest()})
 		}
-		err := x.execute(ctx, readers[0].member)
-		if failure, isFailure := errors.AsType[*source.Error](err); isFailure && isRefusalByRank(failure) {
-			readers[0].member.Throttle.recordRefusal(template.Rank)
-		}
+		member := readers[0].member
+		member.Throttle.startRequest(template.Rank)
+		err := x.execute(ctx, member)
+		member.Throttle.endRequest(template.Rank, isRefusalByRank(err))
 		for index := range x.streams {
 			x.finishStream(ctx, index, err)
 		}
@@ -79,8 +79,9 @@ func serveReaders(ctx context.Context, template Request, readers []*Reader) {
 	}
 }
 
-func isRefusalByRank(failure *source.Error) bool {
-	return failure.IsGatewaySaturation() && !strings.HasSuffix(failure.Detail, source.CostlySourceDetail)
+func isRefusalByRank(err error) bool {
+	failure, isFailure := errors.AsType[*source.Error](err)
+	return isFailure && failure.IsGatewaySaturation() && !strings.HasSuffix(failure.Detail, source.CostlySourceDetail)
 }
 
 // refuseReaders fails the demands of readers as a saturated gateway would.

@@ -3,6 +3,8 @@ package site
 import (
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -77,15 +79,35 @@ func TestRefusalForACostlySourceThrottlesNoOtherPage(t *testing.T) {
 	})
 }
 
-func TestThrottleFollowsTheMeanOfTheRefusedRanksAndNotTheLeast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var throttle Throttle
-		for _, rank := range []uint64{1000, 1000, 10, 1000} {
-			throttle.recordRefusal(rank)
-		}
-		assert.True(t, throttle.allowsRank(800))
-		assert.False(t, throttle.allowsRank(1200))
-		time.Sleep(rankDoublingTime)
-		assert.True(t, throttle.allowsRank(1200))
-	})
+func TestThrottleSendsLittleMoreThanTheSiteTakesAndOpensAgain(t *testing.T) {
+	for _, requestCount := range []int{8, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			const maxRank, takenRank = 10_000, 1000
+			var throttle Throttle
+			random, sentCount, refusedCount := rand.New(rand.NewPCG(1, 2)), 0, 0
+			for roundTrip := range 70 {
+				var sent []uint64
+				for range requestCount * maxRank / takenRank {
+					if rank := 1 + random.Uint64N(maxRank); throttle.allowsRank(rank) {
+						throttle.startRequest(rank)
+						sent = append(sent, rank)
+					}
+				}
+				time.Sleep(300 * time.Millisecond)
+				for _, rank := range sent {
+					throttle.endRequest(rank, rank > takenRank)
+					if roundTrip >= 20 {
+						sentCount++
+					}
+					if roundTrip >= 20 && rank > takenRank {
+						refusedCount++
+					}
+				}
+			}
+			assert.Greater(t, sentCount-refusedCount, 50*requestCount*9/10)
+			assert.Less(t, refusedCount, sentCount/4)
+			time.Sleep(throttleLifetime)
+			assert.True(t, throttle.allowsRank(math.MaxUint64))
+		})
+	}
 }

@@ -45,10 +45,16 @@ func (o *attachmentOptions) getName(attachment gjson.Result) string {
 	return cmp.Or(attachment.Get(o.Name).String(), "attachment")
 }
 
-// isSubstitute reports whether response holds a web page, such as a login form, in place of file.
+// isSubstitute reports whether response holds a web page, such as a login form, or an error in JSON in place of file.
 func isSubstitute(response *http.Response, file extract.File, listedBytes int64) bool {
-	isPage := strings.HasPrefix(strings.ToLower(response.Header.Get("Content-Type")), "text/html")
-	return isPage && int64(len(file.Content)) != listedBytes && !strings.Contains(strings.ToLower(path.Ext(file.Name)+file.MediaType), "htm")
+	if int64(len(file.Content)) == listedBytes {
+		return false
+	}
+	contentType, listedType := strings.ToLower(response.Header.Get("Content-Type")), strings.ToLower(path.Ext(file.Name)+file.MediaType)
+	if strings.Contains(contentType, "json") && !strings.Contains(listedType, "json") {
+		return isTruthy(gjson.GetBytes(file.Content, "error")) || isTruthy(gjson.GetBytes(file.Content, "errors"))
+	}
+	return strings.HasPrefix(contentType, "text/html") && !strings.Contains(listedType, "htm")
 }
 
 func (c *connector) hasAttachments() bool {
@@ -193,6 +199,10 @@ func (r *rowReader) readAttachment(ctx context.Context, draft *rowDraft, attachm
 	}
 	if isSubstitute(response, file, attachment.Get(options.Size).Int()) {
 		return extract.Result{}, errAttachmentWithheld
+	}
+	// The size in Graph includes the metadata, so such a file may also be empty.
+	if len(file.Content) == 0 && attachment.Get(options.Size).Int() > 0 {
+		return refuse(reasonNotDownloadable)
 	}
 	defer source.GetMonitor(ctx).SuspendTimeout()()
 	result, err := r.readDownload(ctx, file, response.Header.Get("Content-Type"))

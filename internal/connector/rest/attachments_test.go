@@ -100,3 +100,21 @@ func TestRowWithAWithheldAttachmentMayMatch(t *testing.T) {
 		conformance.CheckSearches(t, openConnector(t, mock.url, presetEntries["graph_mail"]), map[string]string{"offshore": expectedIDs})
 	}
 }
+
+func TestErrorOrNothingInPlaceOfAnAttachmentIsNotSearchedAsItsText(t *testing.T) {
+	for content, expectedIDs := range map[string]string{`{"error":{"code":"denied"}}`: "a", "": ""} {
+		mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			if !strings.HasSuffix(request.URL.Path, "/$value") {
+				return object{"value": []object{{
+					"id": "a", "receivedDateTime": "2024-03-01T08:00:00Z", "hasAttachments": true,
+					"attachments": []object{{"id": "1", "name": "minutes.txt", "size": 5000}},
+				}}}
+			}
+			writer.Header().Set("Content-Type", "application/json")
+			return content
+		})
+		conformance.CheckSearches(t, openConnector(t, mock.url, presetEntries["graph_mail"]), map[string]string{
+			"offshore": expectedIDs, "unsearchable:true": "a",
+		})
+	}
+}

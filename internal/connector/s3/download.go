@@ -49,11 +49,25 @@ func (r *refusal) getReason() extract.Reason {
 	switch {
 	case r.failure.IsRetryable():
 		return ""
-	case reason == "" && r.isAboutName():
+	case reason == "" && r.mayBeAboutObject():
 		return reasonRefused
 	default:
 		return reason
 	}
+}
+
+// mayBeAboutObject is true for a client error with no code of the bucket or the credentials, as from a virus scanner in a proxy.
+func (r *refusal) mayBeAboutObject() bool {
+	isLoginRequired := r.status == http.StatusUnauthorized || r.status == http.StatusProxyAuthRequired
+	return r.status/100 == 4 && !isLoginRequired && hintByCode[r.code] == "" && r.failure.Code != api.SourceRateLimited &&
+		r.failure.Code != api.SourceTimeout
+}
+
+// isSubstitute reports whether a download with status 200 is a proxy's web page, or empty, in place of listed.
+func isSubstitute(received *download, listed *object) bool {
+	hasVersion := received.header.Get("ETag") != "" || received.header.Get("Last-Modified") != ""
+	isPage := strings.HasPrefix(strings.ToLower(received.MediaType), "text/html")
+	return listed.Origin != nil && !hasVersion && int64(len(received.Content)) != listed.Size && (isPage || len(received.Content) == 0)
 }
 
 // isAuthorized reports whether the store has checked the credentials before it refused.
@@ -190,6 +204,10 @@ func (d *downloader) downloadObject(ctx context.Context, listed *object) (*downl
 		return received, nil, nil
 	case err == nil && isUnframed && int64(len(received.Content)) < listed.Size:
 		err = httpsource.ClassifyReadError(io.ErrUnexpectedEOF)
+	case err == nil && isSubstitute(received, listed):
+		received.Memory.Release()
+		failure := source.Errorf(api.SourceInvalidResponse, "the reply to a download has status 200, but is not the listed object")
+		return nil, &refusal{status: http.StatusForbidden, failure: failure}, nil
 	case err == nil:
 		return received, nil, nil
 	}

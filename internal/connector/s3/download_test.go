@@ -40,6 +40,29 @@ func TestOneRefusedObjectBlocksNoOther(t *testing.T) {
 	})
 }
 
+func TestObjectThatAProxyBlocksIsWithheld(t *testing.T) {
+	t.Parallel()
+	statusByKey := map[string]int{"empty": 200, "forbidden": 403, "gone": 410, "legal": 451, "locked": 423, "page": 200}
+	bucket := startBucket(t, map[string][]byte{"other": []byte("otter"), "readable": []byte("zebra")})
+	for key := range statusByKey {
+		bucket.Put(key, []byte("zebra"))
+	}
+	intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
+		key := strings.TrimPrefix(request.URL.Path, "/records/")
+		if statusByKey[key] == 0 {
+			return false
+		}
+		writer.WriteHeader(statusByKey[key])
+		if key != "empty" {
+			_, _ = io.WriteString(writer, "<html><body>Blocked by policy</body></html>")
+		}
+		return true
+	})
+	conformance.CheckSearches(t, newSubject(t, bucket, "").OpenConnector(t), map[string]string{
+		"zebra": "empty forbidden gone legal locked page readable", "zebra unsearchable:false": "readable",
+	})
+}
+
 func TestATransientRefusalLosesNoMatch(t *testing.T) {
 	for code, status := range map[string]int{
 		"AccessDenied": 403, "NoSuchKey": 404, "": 400, "BadRequest": 400, "InvalidRequest": 400, "RequestTimeout": 400,

@@ -115,7 +115,7 @@ var (
 		"-----BEGIN PGP MESSAGE-----", "(This file must be converted with BinHex", "\nbegin 644 a\nM86)C\n", "\nContent-Transfer-Encoding:", ";base64,", "%PDF-",
 		"\n" + strings.Repeat("w", 30), "http://" + strings.Repeat("w", 55), "/O=NORTH/CN=LEE",
 		"^", "\n^\n", "^M", "^[[1m", "#012", "%u0041", `\u{41}`, `\00DF`, `\X41\`, `\H\`, `\C3\9F`, `\"a`, `{\'e}`, `\-`, "Ÿ", "ÃŸ", "\b", "\x1f", "-\n", "**",
-		"[a](http://b)", "{color}", "[b]", "[/b]", "[cid:a]", "\n1 ", "\n2 ", "\f", "\nab> ", "\n0:01.0 --> 0:02.0\n", "a+b@c.d", "a=40b.c@d",
+		"[a](http://b)", "{color}", "[b]", "[/b]", "[cid:a]", "\n1 ", "\n2 ", "\f", "\nab> ", "\n0:01.0 --> 0:02.0\n", "a+b@c.d", `\N`, `\P`, "_x000D_", "\u02bc", "\u0640", "SVWZ+", "a=40b.c@d",
 	}
 	bodyHeaders = []string{
 		"", "", "Content-Type: text/html\r\n", "Content-Type: text/html\r\n", "Content-Type: text/html; charset=ISO-8859-1\r\n",

@@ -75,6 +75,9 @@ var phrasesByText = map[string][]string{
 	"the wire\n\nPage 1 of 2\n\fACME\nConfidential\n\ntransfer\n":                                          {"wire transfer"},
 	"1\r\n00:00:01,000 --> 00:00:02,000\r\nthe wire\r\n\r\n2\r\n00:00:02,000 --> 00:00:03,000\r\ntransfer": {"wire transfer"},
 	"<v Dana>the wire</v>\n\n00:02.000 --> 00:03.000 align:start\n<v Dana>transfer</v>":                    {"wire transfer"},
+	`wire\Ntransfer\Pfee_x000D_paid`:                                                                       {"wire transfer fee paid"},
+	"O\u02bcBrien رش\u0640\u0640وة":                                                                        {"O'Brien رشوة"},
+	statement + "?20SVWZ+Nordlicht GmbHABWA+Dana":                                                          {"Nordlicht GmbH"},
 	"DW> the wire\nDW> transfer\n":                                                                         {"wire transfer"},
 
 	statement + "?32Nordlicht":                                           {"Nordlicht", "NTRFNONREF"},

@@ -117,6 +117,10 @@ func (s *scanner) scanBackslash(start int) int {
 	switch next := rest[1:min(len(rest), 2)]; next {
 	case `"`, "'", "`", "^", "~":
 		s.scanAccent(start)
+	case "N", "P": // A line break in subtitles and in a drawing.
+		if start > 0 && s.text[start-1] > ' ' && len(rest) > 2 && rest[2] != '\\' {
+			s.addVariant(start, start+2, " ")
+		}
 	case "-": // A discretionary hyphen of TeX.
 		s.addJoin(start, start+2)
 	case "u", "0":

@@ -17,8 +17,9 @@ var (
 	// linkTargetPattern matches what a mail program writes for a link or a picture in the plain form of an HTML message.
 	linkTargetPattern = regexp.MustCompile(`^(<(https?://|mailto:|tel:)[^<>]+>|\[(cid:|image: |https?://|mailto:)[^][]+\]|\( ?https?://[^()\s]+ ?\))`)
 	// cuePattern matches the start of a subtitle in SubRip and WebVTT from its arrow on, and cueStartPattern the lines before that.
-	cuePattern      = regexp.MustCompile(`^ --> [\d:]+[.,]\d+.*\n(<v [^<>]*>)?`)
-	cueStartPattern = regexp.MustCompile(`(\n[\w/-]+\r?)?\n[\d:]+[.,]\d+$`)
+	cuePattern         = regexp.MustCompile(`^ --> [\d:]+[.,]\d+.*\n(<v [^<>]*>)?`)
+	cueStartPattern    = regexp.MustCompile(`(\n[\w/-]+\r?)?\n[\d:]+[.,]\d+$`)
+	officeSpacePattern = regexp.MustCompile(`^_x00(0[9ADad]|20)_`)
 	// initialsPattern matches the initials with which some mail programs quote a line.
 	initialsPattern = regexp.MustCompile(`^[ >]*\pL{1,12}>+ `)
 )
@@ -44,6 +45,11 @@ func (s *scanner) scanInterruptions() {
 			return length
 		})
 	}
+	// Office writes a tab, a line break or a space in this way, and its exports keep that.
+	s.scanOccurrences("_x00", func(start int) int {
+		s.addInterruption(start, start+len(officeSpacePattern.FindString(s.getPrefix(start))))
+		return 0
+	})
 	s.scanOccurrences(" --> ", s.scanCue)
 	s.scanOccurrences("\f", s.scanPageBreak)
 	s.scanLineLabels()

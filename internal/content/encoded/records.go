@@ -21,6 +21,8 @@ var (
 	// segmentPattern matches the start of a segment of EDIFACT or X12, after the end of another.
 	segmentPattern = regexp.MustCompile(`^('\r?\n?[A-Z]{3}\+|~\r?\n?[A-Z][A-Z\d]{1,2}\*)`)
 
+	sepaTags = strings.Fields("ABWA ABWE COAM CRED DEBT EREF IBAN KREF MREF OAMT SVWZ")
+
 	// usualWidths holds the widths at which record formats and mail programs wrap a line.
 	usualWidths = []int{32, 35, 40, 50, 60, 64, 65, 70, 72, 75, 76, 78, 79, 80, 100, 120, 128, 132, 255, 256, 512, 990, 998, 1000, 1024}
 )
@@ -71,6 +73,7 @@ func (s *scanner) scanRecords() {
 	s.scanSubfields(syntax)
 	if !s.isASCII {
 		s.scanLetterDelimiters()
+		s.scanPunctuationLetters()
 	}
 }
 
@@ -201,6 +204,15 @@ func (s *scanner) scanSubfields(syntax recordSyntax) {
 			if isDigitAt(s.text, start+1) && isDigitAt(s.text, start+2) {
 				s.addDecoding(start, start+len("?20"), "")
 				s.addVariant(start, start+len("?20"), " ")
+			}
+			return 0
+		})
+	}
+	if syntax.isSWIFT {
+		// A tag of SEPA, such as SVWZ+, touches the previous value.
+		s.scanOccurrences("+", func(end int) int {
+			if start := end - len("SVWZ"); start > 0 && slices.Contains(sepaTags, s.text[start:end]) {
+				s.addVariant(start, start, " ")
 			}
 			return 0
 		})

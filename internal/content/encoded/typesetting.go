@@ -51,3 +51,15 @@ func (s *scanner) scanHyphenation(content string, end, nextStart int) {
 		s.addJoin(end-1, nextStart+len(rest)-len(strings.TrimLeft(rest, " \t>")))
 	}
 }
+
+// scanPunctuationLetters adds the letters of Unicode that are used as none: the modifier apostrophe, and the Arabic tatweel, which
+// stretches a word.
+func (s *scanner) scanPunctuationLetters() {
+	for _, replacement := range [][2]string{{"\u02bc", "'"}, {"\u0640", ""}} {
+		s.scanOccurrences(replacement[0], func(start int) int {
+			length := len(s.text) - start - len(strings.TrimLeft(s.text[start:], replacement[0]))
+			s.addVariant(start, start+length, replacement[1])
+			return length
+		})
+	}
+}

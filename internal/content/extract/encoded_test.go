@@ -90,6 +90,8 @@ func TestSearchesEncodedText(t *testing.T) {
 	assertPhrases(t, readContent(t, "a.xml", []byte("<a>a2lja2JhY2s=</a>")), "kickback")
 	assertPhrases(t, readContent(t, "a.xml", []byte("<para>kick<stress>back</stress><footnote>1</footnote></para>")), "kickback")
 	assertPhrases(t, readContent(t, "a.xml", []byte("<p><sup>1</sup>kick<b>back</b><sup>2</sup></p>")), "kickback")
+	assertPhrases(t, readContent(t, "a.xml", []byte("<RmtInf>\n <Ustrd>Fee for Nord</Ustrd>\n <Ustrd>licht GmbH</Ustrd>\n</RmtInf>")), "Nordlicht GmbH")
+	assertPhrases(t, readContent(t, "a.xml", []byte("<a><Line>The fee of März was for the company</Line><Line>s agent</Line></a>")), "companys agent")
 }
 
 func TestListsBase64ThatItCannotRead(t *testing.T) {

@@ -15,6 +15,10 @@ import (
 // inlineElements holds the names that common vocabularies give to a formatted part of a paragraph.
 var inlineElements = newNameSet("a b big c em emphasis font hi i r run s small span strong sub sup t text tspan u")
 
+// valueWidths holds the lengths at which ISO 20022 and SAP cut a text, even inside a word, and repeat its element for the rest.
+// The element Ustrd of a bank statement is also cut at other lengths.
+var valueWidths = []int{27, 35, 70, 132, 140}
+
 // readXML reads an XML file. Word and LibreOffice can save a whole document as one.
 func (x *extraction) readXML(document string) error {
 	if err := x.reserve(min(len(document), maxTokenBytes)); err != nil {
@@ -39,10 +43,16 @@ type genericHandler struct {
 	// isAfterText is true if no element has started since the last text. hasValueEnded is true if an element around
 	// that text has ended, other than an inline one.
 	isAfterText, hasValueEnded bool
+	// cutElement is the name of the element that has just ended, if its text may continue in the next one of that name.
+	cutElement string
+	// textEnd is the offset after the last text, and textLength the number of its characters.
+	textEnd, textLength int
+	continuesText       bool
 }
 
 func (h *genericHandler) startElement(element *xmlElement) error {
-	h.isAfterText = false
+	h.continuesText = h.cutElement != "" && h.cutElement == string(element.name)
+	h.isAfterText, h.cutElement = false, ""
 	if h.hasValueEnded {
 		if err := h.x.writeSeparator(&h.x.part.body, "\n"); err != nil {
 			return err
@@ -57,6 +67,10 @@ func (h *genericHandler) startElement(element *xmlElement) error {
 }
 
 func (h *genericHandler) endElement(name []byte) error {
+	h.cutElement = ""
+	if h.isAfterText && !h.hasValueEnded && (slices.Contains(valueWidths, h.textLength) || string(name) == "ustrd") {
+		h.cutElement = string(name)
+	}
 	if !inlineElements[string(name)] && h.isAfterText {
 		h.hasValueEnded = true
 	}
@@ -71,7 +85,13 @@ func (h *genericHandler) addText(text []byte) error {
 	h.isAfterText = true
 	h.hasValueEnded = false
 	value := string(text)
-	return cmp.Or(h.x.writeOptionalBreak(body), h.x.write(body, value), h.x.readEncodedText(value))
+	join := reading.Alternative{Start: h.textEnd, End: body.byteCount}
+	err := cmp.Or(h.x.writeOptionalBreak(body), h.x.write(body, value))
+	if err == nil && h.continuesText && join.Start < join.End {
+		err = h.x.addAlternative(body, join)
+	}
+	h.textEnd, h.textLength, h.continuesText = body.byteCount, utf8.RuneCount(text), false
+	return cmp.Or(err, h.x.readEncodedText(value))
 }
 
 // writeEncodedNote is writeNote for a value of unknown meaning, which may be encoded.

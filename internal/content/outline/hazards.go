@@ -35,7 +35,7 @@ var hazardPatterns = [][]string{
 	{"=", "?"}, // An encoded word.
 	{"&", nameSymbols, ";"},
 	{"&", "#"},
-	{`\^`, "uxUXbfnrt023BCDEFHIJMNRST.\"'`^~[<" + lineBreaks},
+	{`\^`, "uxUXbfnrt023BCDEFHIJMNPRST.\"'`^~[<" + lineBreaks},
 	{"\x80\x82", "\x81\x82\x83"},
 	{"-*", "3", "Aa"}, {"?", "uU", "="}, splitSymbols("3/__"), splitSymbols("HR0c"), // Rewritten links.
 	{":", ":", spaceSymbols + `<-"'`}, // Base64 in LDIF.

@@ -99,3 +99,22 @@ Six regular expressions that ran over whole texts became loops, and seeded tests
 
 What remains: a header of 1 MiB takes up to 0.7 s without a test of the context, and about 13 MB outside the account. The conversion of HTML in a REST field and the markup of a stored row are bounded,
 but neither charged nor cancellable. A body in HTML or in a legacy charset peaks at up to eight times its size, of which three to five and a half are charged.
+
+## A second set of inputs
+About 100 new files and mails, with one to three queries each, were tried through a directory source. Most misses were of four kinds, and each became alternatives:
+
+| Kind | Inputs | Rule |
+| --- | --- | --- |
+| A phrase is interrupted | link targets in plain mail, wiki markup in files, numbered lines, subtitle cues, page breaks | The range may be a space. That makes no new word, so the raw screen needs no hazard. The wiki rules are those of package `markup`. |
+| A word is cut or touches a code | a hyphen at a line end, QIF, MARC, SEPA tags, repeated XML elements, overstriking | An optional join or break. |
+| Further escapes | TeX, HL7 bytes, `%u`, `\u{}`, printer codes, UTF-8 read as Windows-1252 | A decoding. All 64 hazard bits were in use, so the classes of three hazards were widened. |
+| An address holds another | SRS, BATV, DMARC rewriting, subaddresses, guests of Entra | `FieldReadings.Addresses` makes the inner one a possible match. |
+
+Adding the inner address to the row was rejected, because a row would show a recipient that the header lacks, and NOT would lose the mail for a wrong guess. Unwrapping in the matcher
+was rejected too, because the filters of PostgreSQL and OpenSearch are no superset of it. So those sources do not have this rule.
+
+Before a shortcut for JSON was added, `BenchmarkFindAlternatives` went from 0.68 ms to between 0.88 and 1.19 ms for 100 kB of prose, and from 6.4 ms to between 10.0 and 10.9 ms for a JSON log.
+These are single runs on a loaded machine. A mail that the raw screen rejects does not pay this.
+
+Still missed without a sign: a named wiki tag or a roff font inside a word, carriage control characters of a report, undeclared UTF-7, HZ and Punycode, hex dumps, quoted base64, cells of a text table that wrap,
+and strings that source code or JSON splits. Most would delete or produce letters, which needs a hazard of its own.

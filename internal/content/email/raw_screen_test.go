@@ -229,6 +229,8 @@ func TestRawScreenFollowsEachByteOfEachCharset(t *testing.T) {
 func FuzzRawScreen(f *testing.F) {
 	f.Add([]byte("\x02\x03\x02\x22\x01\x28\x01\x02\x05\x06"), "")
 	f.Add([]byte{0}, "bra==00DFbra")
+	f.Add([]byte{0}, "braE=08A0000")
+	f.Add([]byte{0}, "%1Fazebra")
 	f.Add([]byte{2}, "ze<b>br&#97; %4\n 1")
 	f.Fuzz(func(t *testing.T, choices []byte, otherBody string) {
 		rawHeader, body := generateRawMessage(func(count int) (choice int) {

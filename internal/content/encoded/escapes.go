@@ -114,6 +114,19 @@ func (s *scanner) scanBackslash(start int) int {
 			}
 		}
 	}
+	if length := s.scanRareEscape(start); length > 0 {
+		return length
+	}
+	character, length := backslash.DecodeEscape(rest)
+	if length > 1 {
+		s.addDecoding(start, start+length, string(character))
+	}
+	return length
+}
+
+// scanRareEscape adds an escape with a backslash that JSON lacks. It returns 0 if the escape may also be one of JSON, or none.
+func (s *scanner) scanRareEscape(start int) int {
+	rest := s.text[start:]
 	switch next := rest[1:min(len(rest), 2)]; next {
 	case `"`, "'", "`", "^", "~":
 		s.scanAccent(start)
@@ -124,11 +137,8 @@ func (s *scanner) scanBackslash(start int) int {
 	case "-": // A discretionary hyphen of TeX.
 		s.addJoin(start, start+2)
 	case "u", "0":
-		if next == "u" && !strings.HasPrefix(rest, `\u{`) {
-			break
-		}
-		if length := s.scanCodeEscape(start); length > 0 {
-			return length
+		if next == "0" || strings.HasPrefix(rest, `\u{`) {
+			return s.scanCodeEscape(start)
 		}
 	case "X":
 		if groups := healthBytesPattern.FindStringSubmatch(s.getPrefix(start)); groups != nil {
@@ -144,11 +154,7 @@ func (s *scanner) scanBackslash(start int) int {
 			s.scanHexEscape(start)
 		}
 	}
-	character, length := backslash.DecodeEscape(rest)
-	if length > 1 {
-		s.addDecoding(start, start+length, string(character))
-	}
-	return length
+	return 0
 }
 
 func (s *scanner) scanPercentSign(start int) int {

@@ -199,7 +199,7 @@ func (s *Scanner) readEscape(text []byte) (decoded string, length int) {
 	switch first := decoded[0]; {
 	case first >= utf8.RuneSelf:
 		s.readCharacter([]byte(decoded))
-	case isAlphanumeric(first), first == '\x1b', isControl(first) && text[0] == '&':
+	case isAlphanumeric(first), first == '\x1b', first == '\b', first == '\x1f', isControl(first) && text[0] == '&':
 		s.hasHazard = true
 	case first == 0:
 		s.step(symbolOther) // It may be deleted.

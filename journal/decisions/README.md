@@ -25,6 +25,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [fleet-runs](fleet-runs.md) | The fixed routing rule on 200 machines |
 | [forecast](forecast.md) | One round trip on uneven federations |
 | [format-1-figures](format-1-figures.md) | Figures of token format 1 |
+| [format-6-figures](format-6-figures.md) | The first figures of token format 6 |
 | [frontier](frontier.md) | A frontier, a window and a catalog: 1,000 sources in one token |
 | [gateway-parity](gateway-parity.md) | A gateway that changes nothing but speed |
 | [gateway-replicas](gateway-replicas.md) | Replicas of a gateway |

@@ -56,3 +56,17 @@ One case remains on so small a node: when a sparse scan reaches dense matches wi
 Leasing the whole share at once had a cost. Of eight exports whose clients read 1,000 rows/s, five were refused, because the first ones could not
 free their read-ahead within the second for which another is queued. The lease is now also bounded by twice what the export delivers in a second, and
 none of the eight is refused.
+
+## Three exports with the new reader
+
+`three-exports` delivers 15% fewer rows than with d9fd47e2. Its replies are about as large, but it sends 9% fewer a second, and the node uses one core of four. These runs of 7 or 8 s are from a loaded machine.
+
+| Change | Three exports, rows/s | One export, rows/s |
+| --- | --- | --- |
+| none: a budget of 1.75 replies for each source | 224,000; 221,000; 220,000 | 252,000; 263,000 |
+| no weighting by consumption | 227,000 | |
+| a budget of 2 | 200,000 | |
+| a budget of 1.5 | 262,000; 225,000; 208,000 | 310,000; 323,000 |
+
+The budget of 1.5 helps one export, but with three it raised the p99 of the wait for a checkpoint from 170 and 183 ms to 246 and 294, and was no faster in two runs of three. It was not kept.
+So the rate is the exports' 20% of `memory_limit` over the round trip, and the cause of the 15% is still unknown.

@@ -107,7 +107,7 @@ one killed during the run, `ff5edbac` had had 324 and 1,130, and 621 and 1,257.
 
 This is `19c98726` on another set of the same machines, in three runs of 15 s. The sources at the sites no longer compress their replies, which had saturated one of them. The hosts withheld
 9 to 21% of the node machines' CPU time, against 5% before, and up to 73% of one machine's. So the two tables do not compare builds.
-[The manual](../../docs/performance.md#real-machines) has the 50% and the 99% of each run, those of d9fd47e2, and the runs at the limits.
+[A separate entry](format-6-figures.md#real-machines) has the 50% and the 99% of each run, those of d9fd47e2, and the runs at the limits.
 
 | Federation and order | Limit | 90% | Last | Unserved |
 | --- | --- | --- | --- | --- |

@@ -74,9 +74,7 @@ func (g *Gateway) openUpstream(
 	opened.policy = scheduler.New(entry, environment, g.policyMetrics)
 	opened.policy.AdoptConnectionLimit(connector)
 	opened.pageLoad.SourceName, opened.bulkLoad.SourceName = entry.Name, entry.Name
-	if counter, hasBacklog := source.As[source.BacklogCounter](connector); hasBacklog {
-		opened.pageLoad.CountBacklog = counter.CountWaitingReplies
-	}
+	opened.pageLoad.CountBacklog = opened.countBacklog
 	if previous != nil {
 		opened.policy.InheritQueue(previous.policy)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/admission"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 func (u *upstream) selectLoad(class scheduler.Class) *admission.SourceLoad {
@@ -12,6 +13,15 @@ func (u *upstream) selectLoad(class scheduler.Class) *admission.SourceLoad {
 		return &u.pageLoad
 	}
 	return &u.bulkLoad
+}
+
+// countBacklog is admission.SourceLoad.CountBacklog.
+func (u *upstream) countBacklog() int {
+	count := int(u.leaseWaiterCount.Load())
+	if counter, hasBacklog := source.As[source.BacklogCounter](u.connector); hasBacklog {
+		count += counter.CountWaitingReplies()
+	}
+	return count
 }
 
 // admit returns nil once the process has CPU for the request, and the caller then calls recordCosts. It follows the decoding, which costs

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// A site request leases siteLeaseBytes, and streamLeaseBytes for the goroutines and the parser of each stream.
-	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
 	// A page that takes minDistantLatency crosses a WAN. A hedge on the local network costs it far less than a slow request, and
 	// follows after localHedgeDelay unless the page waits for a more distant site anyway.
 	minDistantLatency, localHedgeDelay = 150 * time.Millisecond, 15 * time.Millisecond
@@ -80,8 +78,8 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	g.metrics.siteRequests.Inc()
 	host, _, _ := net.SplitHostPort(httpRequest.RemoteAddr)
 	callerID := host + " " + strconv.FormatUint(request.CallerHash, 36)
-	class, overheadBytes, rowBytes := estimateLease(request)
-	lease, err := g.limiter.Admit(httpRequest.Context(), callerID, class, overheadBytes+rowBytes)
+	expected := reply.estimateLease()
+	lease, err := expected.acquire(httpRequest.Context(), g.limiter, callerID)
 	if err != nil {
 		return err
 	}
@@ -98,7 +96,8 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	writer.Header().Set(site.ReplySizesHeader, g.replySizes.FormatHeader())
 	writer.Header().Set("Content-Type", native.SiteMediaType)
 	writer.Header().Set("X-Accel-Buffering", "no") // nginx would hold the frames back.
-	reply.serveStreams(callerID, limiter.NewUsage(lease, min(overheadBytes, lease.GetSize())))
+	reply.serveStreams(callerID, limiter.NewUsage(lease, min(expected.overheadBytes, lease.GetSize())))
+	reply.recordMemory()
 	return nil
 }
 
@@ -111,19 +110,6 @@ func (g *Gateway) newSiteReply(request *site.Request, current *generation) *site
 		}
 	}
 	return reply
-}
-
-// estimateLease returns the class of request, and its memory without and for its first rows.
-func estimateLease(request *site.Request) (class limiter.Class, overheadBytes, rowBytes int64) {
-	for index := range request.Streams {
-		asked := &request.Streams[index]
-		rowCount := min(max(asked.Demand.MinRowCount, 0), native.GatewayPageSize)
-		if asked.Class != scheduler.ClassPage { // Such a stream holds few of the rows that it reads, and those only briefly.
-			class, rowCount = limiter.Bulk, rowCount/4
-		}
-		rowBytes += rowCount * expectedRowBytes
-	}
-	return class, siteLeaseBytes + int64(len(request.Streams))*streamLeaseBytes, rowBytes
 }
 
 // serveStreams runs the streams side by side, and returns once all have ended.

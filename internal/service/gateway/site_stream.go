@@ -56,6 +56,8 @@ type siteStream struct {
 	rowCost   int
 	// matchlessCount counts the round trips to the source without a match, and byteCount the matches.
 	replyCount, maxReplyCount, matchlessCount, byteCount int
+	// maxBatchBytes is the memory of the largest batch.
+	maxBatchBytes int
 	// lacksHint is true if the last checkpoint has lost the progress of a search, which must then end in this reply.
 	lacksHint bool
 	hasEnded  bool
@@ -219,6 +221,7 @@ func (s *siteStream) countBatch(batch *iterator.Batch) {
 	s.sent.AddBatch(batch)
 	s.recordKeys(batch)
 	s.replyCount++
+	s.maxBatchBytes = max(s.maxBatchBytes, batch.ByteCount)
 	if batch.IsMatchlessRoundTrip() {
 		s.matchlessCount++
 	}

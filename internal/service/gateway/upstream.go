@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
@@ -33,6 +34,10 @@ type upstream struct {
 	poller       *health.Poller
 	// pageLoad is that of the streams of scheduler.ClassPage, and bulkLoad that of the others.
 	pageLoad, bulkLoad admission.SourceLoad
+	// meanStreamBytes is a moving average of the memory that a stream of scheduler.ClassPage holds.
+	meanStreamBytes atomic.Int64
+	// leaseWaiterCount counts the requests that wait for memory with this as their large source.
+	leaseWaiterCount atomic.Int64
 	// hasSharedLimits is false if each replica reads the source as if it were alone. fleetSource is nil then, and without peers.
 	hasSharedLimits bool
 	fleetSource     *fleet.Source

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/fedsearch/fedsearch/internal/connector/native"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+)
+
+const (
+	// A site request leases siteLeaseBytes, and streamLeaseBytes for the goroutines and the parser of each stream.
+	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
+	// A source is large if the streams of its pages hold largeStreamBytes on average. The mean follows a change over streamSmoothingCount streams.
+	largeStreamBytes, streamSmoothingCount = 512 << 10, 8
+)
+
+// leaseEstimate is the memory of a site request without and for its first rows.
+type leaseEstimate struct {
+	class                   limiter.Class
+	overheadBytes, rowBytes int64
+	// largeSource may be nil.
+	largeSource *upstream
+}
+
+// acquire gives a request for a large source an account of its own, so that the caller's other requests pass it in the queue.
+func (e *leaseEstimate) acquire(ctx context.Context, memory *limiter.Limiter, accountID string) (*limiter.Lease, error) {
+	if e.largeSource != nil {
+		accountID += " " + e.largeSource.name
+		e.largeSource.leaseWaiterCount.Add(1)
+		defer e.largeSource.leaseWaiterCount.Add(-1)
+	}
+	return memory.Admit(ctx, accountID, e.class, e.overheadBytes+e.rowBytes)
+}
+
+func (r *siteReply) estimateLease() leaseEstimate {
+	expected := leaseEstimate{overheadBytes: siteLeaseBytes + int64(len(r.streams))*streamLeaseBytes}
+	for index := range r.streams {
+		asked, target := r.streams[index].asked, r.streams[index].upstream
+		rowBytes := min(max(asked.Demand.MinRowCount, 0), native.GatewayPageSize) * expectedRowBytes
+		switch {
+		case asked.Class != scheduler.ClassPage: // Such a stream holds few of the rows that it reads, and those only briefly.
+			expected.class, rowBytes = limiter.Bulk, rowBytes/4
+		case target != nil && target.meanStreamBytes.Load() >= largeStreamBytes:
+			expected.largeSource, rowBytes = target, max(rowBytes, target.meanStreamBytes.Load())
+		}
+		expected.rowBytes += rowBytes
+	}
+	return expected
+}
+
+// recordMemory learns from a reply that has ended. Of two concurrent samples of one source, one may be lost.
+func (r *siteReply) recordMemory() {
+	for index := range r.streams {
+		if ended := &r.streams[index]; ended.upstream != nil && ended.asked.Class == scheduler.ClassPage && ended.replyCount > 0 {
+			mean := ended.upstream.meanStreamBytes.Load()
+			ended.upstream.meanStreamBytes.Store(mean + (int64(min(ended.maxBatchBytes, maxStreamBytes))-mean)/streamSmoothingCount)
+		}
+	}
+}

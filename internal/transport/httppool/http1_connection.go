@@ -87,17 +87,17 @@ type connection struct {
 
 func newConnection(pool *http1Pool, socket net.Conn) *connection {
 	c := &connection{pool: pool, socket: socket, dialTime: time.Now(), interrupted: make(chan struct{}, 1)}
-	transport, _ := c.getTransport()
+	transport, _ := getTransport(c.socket)
 	c.exchanger, c.boundInterrupt = rawconn.NewExchanger(transport, c.writeRequest), c.interrupt
 	return c
 }
 
 // getTransport returns the socket below TLS.
-func (c *connection) getTransport() (_ net.Conn, hasTLS bool) {
-	if secured, hasTLS := c.socket.(*tls.Conn); hasTLS {
+func getTransport(socket net.Conn) (_ net.Conn, hasTLS bool) {
+	if secured, hasTLS := socket.(*tls.Conn); hasTLS {
 		return secured.NetConn(), true
 	}
-	return c.socket, false
+	return socket, false
 }
 
 func (c *connection) close() {
@@ -162,7 +162,7 @@ func isIdleTimeout(response *http.Response) bool {
 // isQuiet reports whether an idle connection can take a request: it is open, and the server has sent nothing since
 // the last response. It costs one system call that does not wait.
 func (c *connection) isQuiet() bool {
-	transport, hasTLS := c.getTransport()
+	transport, hasTLS := getTransport(c.socket)
 	hasInput, isKnown := rawconn.PeekInput(transport)
 	if isKnown && !hasInput && !hasTLS {
 		return true
@@ -236,7 +236,7 @@ func (c *connection) abortRequest(ctx context.Context, sendTime time.Time, isInt
 
 // writeAndWait sends the request unless a connection that may be stale is not quiet.
 func (c *connection) writeAndWait(ctx context.Context, sendTime time.Time) (isSent bool, err error) {
-	if _, hasTLS := c.getTransport(); hasTLS && c.mayBeStale && !c.readsNothing(sendTime) {
+	if _, hasTLS := getTransport(c.socket); hasTLS && c.mayBeStale && !c.readsNothing(sendTime) {
 		return false, errNotQuiet
 	}
 	c.stopInterrupt = context.AfterFunc(ctx, c.boundInterrupt)

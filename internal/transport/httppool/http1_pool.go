@@ -320,7 +320,7 @@ func (p *http1Pool) sampleIdle() (mayHaveEnded bool) {
 	}
 	p.sampleOffset++
 	for index := range idleSampleSize {
-		transport, _ := p.idle[(p.sampleOffset+index*len(p.idle)/idleSampleSize)%len(p.idle)].getTransport()
+		transport, _ := getTransport(p.idle[(p.sampleOffset+index*len(p.idle)/idleSampleSize)%len(p.idle)].socket)
 		if hasInput, isKnown := rawconn.PeekInput(transport); hasInput || !isKnown {
 			return true
 		}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 const (
@@ -150,7 +152,12 @@ func (p *http2Pool) handleSilence(silent *http2Connection, awaitTime, pingTime t
 	p.startDials(p.countUsable() + 1)
 }
 
+// isSilentSince is false for a connection with unread input, whose reader is short of CPU time.
 func (c *http2Connection) isSilentSince(startTime time.Time) bool {
+	transport, _ := getTransport(c.socket)
+	if hasInput, _ := rawconn.PeekInput(transport); hasInput {
+		return false
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.dialTime.Before(startTime) && c.receiveTime.Before(startTime)

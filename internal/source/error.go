@@ -48,8 +48,8 @@ const GatewayOverloadDetail = "the requests in flight use all of memory_limit"
 // GatewaySaturationDetail is the same for a request for which it has no CPU.
 const GatewaySaturationDetail = "the gateway's CPU is saturated"
 
-// CostlySourceDetail replaces it if the gateway refuses the requests for one source before others.
-const CostlySourceDetail = "a source of the request takes much CPU time, and " + GatewaySaturationDetail
+// CostlySourcePrefix precedes either if the gateway refuses the requests for one source before others.
+const CostlySourcePrefix = "a source of the request is costly, and "
 
 // IsGatewaySaturation reports whether a gateway had no CPU for the request that failed with e.
 func (e *Error) IsGatewaySaturation() bool {

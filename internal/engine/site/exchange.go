@@ -68,7 +68,7 @@ func serveReaders(ctx context.Context, template Request, readers []*Reader) {
 		member := readers[0].member
 		member.Throttle.startRequest(template.Rank)
 		err := x.execute(ctx, member)
-		member.Throttle.endRequest(template.Rank, isRefusalByRank(err))
+		member.Throttle.endRequest(template.Rank, isSiteRefusal(err))
 		for index := range x.streams {
 			x.finishStream(ctx, index, err)
 		}
@@ -79,9 +79,10 @@ func serveReaders(ctx context.Context, template Request, readers []*Reader) {
 	}
 }
 
-func isRefusalByRank(err error) bool {
+// isSiteRefusal reports whether err says that the site as a whole is overloaded.
+func isSiteRefusal(err error) bool {
 	failure, isFailure := errors.AsType[*source.Error](err)
-	return isFailure && failure.IsGatewaySaturation() && !strings.HasSuffix(failure.Detail, source.CostlySourceDetail)
+	return isFailure && source.IsGatewayOverload(failure.Code, failure.Detail) && !strings.Contains(failure.Detail, source.CostlySourcePrefix)
 }
 
 // refuseReaders fails the demands of readers as a saturated gateway would.

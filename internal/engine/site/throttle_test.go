@@ -72,7 +72,7 @@ func TestPageThatOneSiteWouldRefuseCostsNoSiteARequest(t *testing.T) {
 
 func TestRefusalForACostlySourceThrottlesNoOtherPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		saturated := &sheddingSite{maxRank: 100, detail: source.CostlySourceDetail}
+		saturated := &sheddingSite{maxRank: 100, detail: source.CostlySourcePrefix + source.GatewaySaturationDetail}
 		assert.Equal(t, []bool{true}, listRefusals(t, Options{Rank: 200}, saturated))
 		saturated.maxRank = 1000
 		assert.Equal(t, []bool{false}, listRefusals(t, Options{Rank: 1000}, saturated))

@@ -73,7 +73,7 @@ func (g *Gateway) classifyError(err error) *source.Error {
 	case errors.Is(err, limiter.ErrOverloaded):
 		return source.Errorf(api.SourceRateLimited, source.GatewayOverloadDetail)
 	case errors.Is(err, admission.ErrCostlySource):
-		return source.Errorf(api.SourceRateLimited, source.CostlySourceDetail)
+		return source.Errorf(api.SourceRateLimited, source.CostlySourcePrefix+source.GatewaySaturationDetail)
 	case errors.Is(err, admission.ErrOverloaded):
 		return source.Errorf(api.SourceRateLimited, source.GatewaySaturationDetail)
 	}

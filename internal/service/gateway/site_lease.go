@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
@@ -25,12 +28,16 @@ type leaseEstimate struct {
 
 // acquire gives a request for a large source an account of its own, so that the caller's other requests pass it in the queue.
 func (e *leaseEstimate) acquire(ctx context.Context, memory *limiter.Limiter, accountID string) (*limiter.Lease, error) {
-	if e.largeSource != nil {
-		accountID += " " + e.largeSource.name
-		e.largeSource.leaseWaiterCount.Add(1)
-		defer e.largeSource.leaseWaiterCount.Add(-1)
+	if e.largeSource == nil {
+		return memory.Admit(ctx, accountID, e.class, e.overheadBytes+e.rowBytes)
 	}
-	return memory.Admit(ctx, accountID, e.class, e.overheadBytes+e.rowBytes)
+	e.largeSource.leaseWaiterCount.Add(1)
+	defer e.largeSource.leaseWaiterCount.Add(-1)
+	lease, err := memory.Admit(ctx, accountID+" "+e.largeSource.name, e.class, e.overheadBytes+e.rowBytes)
+	if errors.Is(err, limiter.ErrOverloaded) {
+		return nil, source.Errorf(api.SourceRateLimited, source.CostlySourcePrefix+source.GatewayOverloadDetail)
+	}
+	return lease, err
 }
 
 func (r *siteReply) estimateLease() leaseEstimate {

@@ -80,7 +80,8 @@ func mayHaveLoss(path rawconn.Path) bool { return path.HasLoss || path.MinRoundT
 
 // getNeeds reports whether replies need parity, and whether they need stripes if they are large.
 func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
-	if now.Before(s.suspensionEndTime) || s.getLateShare() > minOverloadShare {
+	isCongested := s.parityReplyCount > 0 && s.isFull() && s.queue.queuedShare > maxDividedShare
+	if isCongested || now.Before(s.suspensionEndTime) || s.getLateShare() > minOverloadShare {
 		return false, false
 	}
 	needsParity = s.parityReplyCount > 0 && !s.isFull()

@@ -158,7 +158,7 @@ func TestCongestionSuspendsStripesButOneStallDoesNot(t *testing.T) {
 	assert.Equal(t, 4*minSuspension, state.suspension)
 }
 
-func TestQueueOfTheNetworkStopsParityButASlowServerDoesNot(t *testing.T) {
+func TestQueueOfTheNetworkStopsTheStripesOfALossyLinkButASlowServerDoesNot(t *testing.T) {
 	state, now := pathState{load: &loadMeter{}, parityReplyCount: 100, isDistant: true}, time.Now()
 	recordHeaders := func(serverDelay, queueDelay time.Duration) (needsParity bool) {
 		header := http.Header{serverDelayHeader: {strconv.FormatInt(serverDelay.Microseconds(), 10)}}
@@ -166,7 +166,7 @@ func TestQueueOfTheNetworkStopsParityButASlowServerDoesNot(t *testing.T) {
 			state.queue.addHeader(header, testRoundTrip+serverDelay+queueDelay, now)
 		}
 		needsParity, needsStripes := state.getNeeds(now)
-		assert.True(t, needsStripes)
+		assert.Equal(t, needsParity, needsStripes)
 		assert.Equal(t, needsParity, state.withdrawReplacement())
 		return needsParity
 	}
@@ -174,6 +174,13 @@ func TestQueueOfTheNetworkStopsParityButASlowServerDoesNot(t *testing.T) {
 	assert.True(t, recordHeaders(4*minQueueDelay, minQueueDelay/2))
 	assert.False(t, recordHeaders(time.Millisecond, 2*minQueueDelay))
 	assert.True(t, recordHeaders(time.Millisecond, 0))
+
+	state.queue.queuedShare = (maxQueuedShare + maxDividedShare) / 2
+	needsParity, needsStripes := state.getNeeds(now)
+	assert.Equal(t, []bool{false, true}, []bool{needsParity, needsStripes}, "a short queue")
+	state.queue.queuedShare, state.parityReplyCount = 1, 0
+	_, needsStripes = state.getNeeds(now)
+	assert.True(t, needsStripes, "a queue without a loss")
 }
 
 func TestServerStatesTheLossOfAllItsDistantSockets(t *testing.T) {

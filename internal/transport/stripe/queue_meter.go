@@ -10,9 +10,10 @@ const (
 	// serverDelayHeader holds the microseconds from the start of a handler to its first write.
 	serverDelayHeader = "Fedsearch-Server-Delay"
 	// A header has waited in a queue if the network took minQueueDelay longer than its least recent time.
-	minQueueDelay = 10 * time.Millisecond
-	// queueMeter averages over about queueSampleCount headers. A link counts as full above maxQueuedShare.
-	queueSampleCount, maxQueuedShare = 32, 0.2
+	minQueueDelay = 7 * time.Millisecond
+	// queueMeter averages over about queueSampleCount headers. A link has no parity above maxQueuedShare. Above maxDividedShare a lossy one has
+	// no stripes at all, since their windows together would evade the congestion control.
+	queueSampleCount, maxQueuedShare, maxDividedShare = 32, 0.2, 0.3
 )
 
 // queueMeter finds a link that has no bandwidth for parity. Its queue delays packets before it drops any, which random loss does not.

@@ -19,6 +19,8 @@ const (
 	increaseStep, idleGain = 0.002, 0.05
 	// minRateShare of the CPU that the process uses is always open to requests, whatever else causes the lag.
 	minRateShare = 0.15
+	// noLag is the minLag of an interval without a sample.
+	noLag = time.Hour
 	// openRate is more than any machine serves.
 	openRate = 1e5
 	// burstDuration bounds the credit that a pause in the arrivals leaves.
@@ -97,6 +99,9 @@ func (c *controller) recordSample(measured sample, now time.Time) (lag time.Dura
 	if c.lastSample.processorCount == 0 {
 		c.startInterval(measured, now)
 	}
+	if c.minLag == noLag && now.Sub(c.intervalTime) >= controlInterval {
+		c.minLag = c.lastSample.delay // One sample that fills an interval shows a stall, and only two in a row a standing lag.
+	}
 	c.lastSample, c.lastSampleTime = measured, now
 	c.minLag = min(c.minLag, measured.delay)
 	if elapsed := now.Sub(c.intervalTime); elapsed >= controlInterval {
@@ -111,7 +116,7 @@ func (c *controller) recordSample(measured sample, now time.Time) (lag time.Dura
 }
 
 func (c *controller) startInterval(measured sample, now time.Time) {
-	c.intervalTime, c.intervalCPUTime, c.minLag, c.startedCost = now, measured.cpuTime, time.Hour, 0
+	c.intervalTime, c.intervalCPUTime, c.minLag, c.startedCost = now, measured.cpuTime, noLag, 0
 }
 
 // updateAverage lets a long interval, such as a pause of the process, replace the average.

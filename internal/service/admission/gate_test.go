@@ -320,3 +320,20 @@ func TestSheddingGateSlowsTheHandshakesAndHoldsNoConnectionWhileTheyWait(t *test
 		assert.Equal(t, time.Millisecond, measureRefusal())
 	})
 }
+
+func TestOnlyTheSecondStallInARowLowersTheRate(t *testing.T) {
+	var c controller
+	now, cpuTime := time.Now(), time.Duration(0)
+	c.reset(now)
+	addSample := func(delay time.Duration) {
+		now, cpuTime = now.Add(probeInterval+delay), cpuTime+(probeInterval+delay)/2
+		c.recordSample(sample{delay, cpuTime, 1}, now)
+	}
+	for index := 0; index < 100 || c.minLag != noLag; index++ {
+		addSample(0)
+	}
+	addSample(2 * controlInterval)
+	assert.InDelta(t, openRate, c.rate, 0)
+	addSample(2 * controlInterval)
+	assert.Less(t, c.rate, 1.0)
+}

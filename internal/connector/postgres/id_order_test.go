@@ -39,3 +39,18 @@ func TestWalkIsRefusedAfterANewVersionOfTheCollationOfItsIDs(t *testing.T) {
 		f.Execute(t, "ALTER TABLE cases ALTER id TYPE text COLLATE later")
 	})
 }
+
+// These changes leave the name of the type and of the collation as they were.
+func TestWalkIsRefusedAfterAChangeUnderTheSameName(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE COLLATION stale (provider = icu, locale = 'en', version = '1'); CREATE DOMAIN case_id AS text;
+		CREATE TABLE collated (id text COLLATE stale); CREATE TABLE typed (id case_id); CREATE TABLE plain (id text)`)
+	for _, test := range []struct{ table, change string }{
+		{"collated", "ALTER COLLATION stale REFRESH VERSION"},
+		{"typed", "ALTER DOMAIN case_id RENAME TO old_id; CREATE DOMAIN case_id AS int; ALTER TABLE typed ALTER id TYPE case_id USING id::int"},
+		{"plain", "UPDATE pg_database SET datcollversion = '1' WHERE datname = current_database()"},
+	} {
+		f.Execute(t, "INSERT INTO "+test.table+" SELECT generate_series(1, 200)")
+		conformance.CheckOrderChange(t, f.newSubject(t, "id_column: id\ntable: "+test.table), true, func() { f.Execute(t, test.change) })
+	}
+}

@@ -94,3 +94,18 @@ func BenchmarkTermLists(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkSmallPage reports the server's CPU time for a page of 3 rows, which is nearly all parsing and planning.
+func BenchmarkSmallPage(b *testing.B) {
+	f := fixture{testserver.StartPostgres(b)}
+	f.LoadCorpus(b, "corpus", testserver.GenerateCorpus(0, 10_000))
+	connector := f.newSubject(b, "table: corpus\nid_column: id\n"+testserver.CorpusFieldsYAML).OpenConnector(b)
+	request := source.PageRequest{Order: source.OrderOldest, Limit: 3}
+	startCPU := f.ReadCPUTime()
+	for b.Loop() {
+		var err error
+		_, request.Cursor, err = conformance.FetchRows(b.Context(), connector, request)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64((f.ReadCPUTime()-startCPU).Microseconds())/float64(b.N), "server-µs/op")
+}

@@ -17,18 +17,30 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+const (
+	// isTableColumn selects the columns of the table in pg_attribute a.
+	isTableColumn = `a.attrelid = coalesce(to_regclass($1), to_regclass($2)) AND a.attnum > 0 AND NOT a.attisdropped`
+
+	// columnFingerprint changes whenever the description of the column a does, and is much cheaper to plan and to run. A type cannot change
+	// its base type, so the OID of a user's type stands for it. The other OIDs are left out, since they can differ behind one pooler.
+	columnFingerprint = `concat_ws(' ', a.attrelid::regclass, a.attname, a.attnotnull, format_type(a.atttypid, a.atttypmod),
+  CASE WHEN a.atttypid >= 16384 THEN a.atttypid END, current_setting('DateStyle'),
+  CASE WHEN a.attcollation NOT IN (0, 100) THEN (SELECT to_jsonb(c) - '{oid,collowner,collnamespace}'::text[] FROM pg_collation c WHERE oid = a.attcollation) END,
+  (SELECT hashtextextended((to_jsonb(d) - '{oid,datdba,dattablespace,datfrozenxid,datminmxid}'::text[])::text, 0) FROM pg_database d WHERE datname = current_database()))`
+)
+
 // describeColumns returns one column a row, as JSON. Domains and arrays are resolved, at any depth, to their base type.
 const describeColumns = `
 SELECT json_build_object(
   'Table', a.attrelid::regclass::text,
   'Name', a.attname,
+  'Fingerprint', ` + columnFingerprint + `,
   'IsNullable', NOT a.attnotnull,
   'IsArray', base.is_array,
   'IsComposite', base.typtype = 'c',
   'TypeName', base.typname,
   'DeclaredType', format_type(a.atttypid, a.atttypmod),
   'Collation', ` + describeCollation + `,
-  'DateStyle', current_setting('DateStyle'),
   'IsDeterministic', coalesce(c.collisdeterministic, true),
   'HasUnicodeTrigrams', (SELECT datctype NOT IN ('C', 'POSIX') FROM pg_database WHERE datname = current_database()))
 FROM pg_attribute a
@@ -40,12 +52,13 @@ CROSS JOIN LATERAL (
     FROM chain JOIN pg_type t ON t.oid = next_type)
   SELECT * FROM chain WHERE next_type IS NULL) AS base
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
-WHERE a.attrelid = coalesce(to_regclass($1), to_regclass($2)) AND a.attnum > 0 AND NOT a.attisdropped`
+WHERE ` + isTableColumn
 
-// tableChangedColumn names the column of a row that verifyColumns returns only if the description differs from $3.
+// tableChangedColumn names the column of a row that verifyColumns returns only if the table lacks one of the fingerprints in $3.
 const (
 	tableChangedColumn = "fedsearch_table_changed"
-	verifyColumns      = `SELECT TRUE AS ` + tableChangedColumn + ` WHERE NOT ARRAY(SELECT description::text FROM (` + describeColumns + `) AS c(description)) @> $3::text[]`
+	verifyColumns      = `SELECT TRUE AS ` + tableChangedColumn + ` WHERE NOT ARRAY(SELECT ` + columnFingerprint +
+		` FROM pg_attribute a WHERE ` + isTableColumn + `) @> $3::text[]`
 )
 
 // column is one row of describeColumns.
@@ -53,6 +66,8 @@ type column struct {
 	// Table is quoted and qualified as needed.
 	Table string
 	Name  string
+	// Fingerprint is the result of columnFingerprint.
+	Fingerprint string
 	// TypeName is the type of the column, or of its elements.
 	TypeName string
 	// DeclaredType is the type of the column as SQL writes it.
@@ -161,14 +176,14 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 	describe.bind(foldedName.Sanitize())
 	columns := columnSet{}
 	changeCount := s.connector.changeCount.Load()
-	var descriptions []string
+	var fingerprints []string
 	err := s.execute(ctx, func(values [][]byte) error {
 		var described column
 		if json.Unmarshal(values[0], &described) != nil {
 			return source.Errorf(api.SourceInvalidResponse, "the description of a column is malformed")
 		}
 		columns[described.Name] = described
-		descriptions = append(descriptions, string(values[0]))
+		fingerprints = append(fingerprints, described.Fingerprint)
 		return nil
 	}, describe)
 	if err != nil {
@@ -185,7 +200,7 @@ func (s *session) describeTable(ctx context.Context) (*table, error) {
 	}}
 	t.changeCount, t.maxRowBytes = changeCount, s.connector.capabilities.MaxRowBytes
 	t.verification = statement{text: verifyColumns, parameters: describe.parameters}
-	t.verification.bindArray(descriptions)
+	t.verification.bindArray(fingerprints)
 	t.id, err = columns.findColumn(options.IDColumn)
 	if err != nil {
 		return nil, err

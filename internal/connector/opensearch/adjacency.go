@@ -19,12 +19,12 @@ const (
 
 // splitEvidence lists conditions of which a text satisfies one if it has a word, however that is split, and no term that matches fragmentRegexps.joined.
 type splitEvidence struct {
-	// rareRegexp matches the word, and each fragment that is not a common term.
-	rareRegexp string
+	// rarePatterns and rarePrefixes match the word, and each fragment that is not a common term. Any text may follow one of rarePrefixes.
+	rarePatterns, rarePrefixes []string
 	// phrases covers the splits into common terms.
 	phrases []string
-	// joinedRegexp matches a term that ends with the first fragment, after another word. It is empty if phrases covers those splits.
-	joinedRegexp string
+	// joinedRegexps match a term that ends with the first fragment, after another word. It is nil if phrases covers those splits.
+	joinedRegexps []string
 	// termSets are phrases between whose terms others may stand, such as those of a tag.
 	termSets []string
 }
@@ -33,15 +33,14 @@ type splitEvidence struct {
 // word in its term, and headRegexp matches those segments.
 func buildSplitEvidence(word spelling.Word, isPrefix bool, headCount int, headRegexp string) *splitEvidence {
 	text, headLength, variants := describePattern(word.Pattern, headCount)
-	if headCount == 0 || len(text) > maxAdjacencyLetters || utf8.RuneCountInString(text) != len(text) {
+	if headCount == 0 || len(text) > maxAdjacencyLetters || !isASCII(text) {
 		return nil
 	}
-	// No phrase has a spelling such as the ligature of "fi".
-	rareFragments := []string{"[" + text + "]*[" + variants + "].*"}
+	var rareFragments []string
 	// commonSplits[end] lists the splits of text[:end] without a fragment of rareFragments.
 	commonSplits := make([][][]string, len(text)+1)
 	commonSplits[0] = [][]string{nil}
-	var rareSuffixes, commonSuffixes []string
+	var rareSuffixes []string
 	for end := 1; end <= len(text); end++ {
 		for start := range end {
 			fragment, isLast := text[start:end], end == len(text)
@@ -56,20 +55,20 @@ func buildSplitEvidence(word spelling.Word, isPrefix bool, headCount int, headRe
 			case !isCommon:
 				rareFragments = append(rareFragments, fragment)
 				continue
-			case isLast:
-				commonSuffixes = append(commonSuffixes, fragment)
 			}
 			for _, split := range commonSplits[start] {
 				commonSplits[end] = append(commonSplits[end], append(slices.Clip(split), fragment))
 			}
 		}
 	}
+	// No phrase has a spelling such as the ligature of "fi".
+	evidence := &splitEvidence{rarePatterns: rareFragments, rarePrefixes: []string{"[" + text + "]*[" + variants + "]"}}
 	if isPrefix {
-		rareFragments = append(rareFragments, formatAlternation(rareSuffixes)+anyRegexp)
+		evidence.rarePrefixes = append(evidence.rarePrefixes, rareSuffixes...)
 	} else {
-		rareFragments = append(rareFragments, formatAlternation(rareSuffixes)+fragmentEndRegexp, formatAlternation(commonSuffixes)+separatorRegexp+anyRegexp)
+		evidence.rarePatterns = append(evidence.rarePatterns, rareSuffixes...)
+		evidence.rarePrefixes = append(evidence.rarePrefixes, "["+text+"]*"+text[len(text)-1:]+asciiSeparatorRegexp)
 	}
-	evidence := &splitEvidence{rareRegexp: formatAlternation(rareFragments)}
 	for _, split := range commonSplits[len(text)] {
 		if isPrefix { // The term of the last fragment is unknown.
 			split = split[:len(split)-1]
@@ -79,7 +78,7 @@ func buildSplitEvidence(word spelling.Word, isPrefix bool, headCount int, headRe
 		case len(split) > 2:
 			split = split[1:]
 		default:
-			evidence.joinedRegexp = joinedStartRegexp + headRegexp
+			evidence.joinedRegexps = []string{latinJoinedStartRegexp + headRegexp}
 		}
 		evidence.phrases = append(evidence.phrases, strings.Join(split, " "))
 	}
@@ -109,10 +108,12 @@ func formatAlternation(patterns []string) string { return "(" + strings.Join(pat
 
 // buildClauses returns the conditions of e on path, which must be indexed with positions.
 func (e *splitEvidence) buildClauses(path string) []object {
-	clauses := buildRegexpClauses(path, e.rareRegexp)
-	if e.joinedRegexp != "" {
-		clauses = append(clauses, buildRegexpClauses(path, e.joinedRegexp)...)
+	// A union of the two would take several times as long to compile.
+	expressions := []string{formatAlternation(e.rarePrefixes) + anyRegexp}
+	if e.rarePatterns != nil {
+		expressions = append(expressions, formatAlternation(e.rarePatterns))
 	}
+	clauses := buildRegexpClauses(path, append(expressions, e.joinedRegexps...)...)
 	for _, phrase := range e.phrases {
 		clauses = append(clauses, object{"match_phrase": object{path: object{"query": phrase, "analyzer": "standard"}}})
 	}

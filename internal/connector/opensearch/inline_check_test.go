@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -93,8 +94,20 @@ func TestOpenSearchPageWithAConditionTakesOneRoundTrip(t *testing.T) {
 
 func TestCanceledRequestKeepsTheInlineCheck(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, opened := openMultiSearchCluster(t)
+	defer cancel()
+	cluster := &multiSearchCluster{uuid: "old"}
+	var cancelsNextRequest atomic.Bool
+	opened := openWithHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		if !cancelsNextRequest.Swap(false) {
+			cluster.ServeHTTP(writer, request)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		cancel()
+		<-request.Context().Done()
+	})
+	profilePage(t, opened, "owner:ann", 1)
+	cancelsNextRequest.Store(true)
 	_, _, err := conformance.FetchRows(ctx, opened, conformance.NewRequest(t, opened, "owner:ann"))
 	require.Error(t, err)
 	assert.EqualValues(t, 1, profilePage(t, opened, "owner:ann", 1).RequestCount)

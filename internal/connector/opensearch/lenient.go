@@ -10,25 +10,40 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
 // The clauses for a text with query.Predicate.IsLenientAtSource.
 //
 // The standard analyzer keeps most invisible characters inside a term. At U+200B it ends the term, and leaves no other trace. So a word may be
-// indexed as any sequence of its fragments, and all that is certain is that each of its letters is in one of them.
+// indexed as any sequence of its fragments, and all that is certain is that each of its letters is in one of them. The cut of a token at 255
+// code units has the same effect.
+//
+// Each shard compiles each expression for each request, in a time that grows with the ranges outside ASCII and with the number of ".*". That
+// is most of the cost of a search in a small or cached index (journal/decisions/word-queries-on-opensearch.md).
 
 const (
-	// invisibleTermRegexp matches the terms from which fold.Repair removes a character.
-	invisibleTermRegexp = ".*[\u0307" + spelling.InvisibleCharacters + "].*"
+	// unusualCharacters includes spelling.IrregularCharacters and the characters that fold.Repair removes, in few ranges.
+	unusualCharacters = "\u00ad\u0307\u0345\u034f\u0600-\u0605\u061c\u06dd\u070f\u0890-\u08e2\u180b-\u180f\u200b-\u200f\u202a-\u206f" +
+		"\ufe00-\ufe0f\ufeff\ufff9-\ufffb\U000110bd-\U0001d17a\U000e0001-\U000e01ef"
+	// unusualTermRegexp matches a term with one of them. With a leading ".*" it would take four times as long to compile.
+	unusualTermRegexp = "[^" + unusualCharacters + "]*[" + unusualCharacters + "].*"
 
 	// separatorRegexp includes every character that can precede or follow a word inside a term.
 	separatorRegexp   = "[^0-9a-zà-öø-ſα-ωа-џ]"
 	fragmentEndRegexp = "(" + separatorRegexp + ".*)?"
 	joinedStartRegexp = anyRegexp + separatorRegexp
+	// These are wider, and cheaper to compile. They remain selective for a word in ASCII.
+	asciiSeparatorRegexp   = "[^0-9a-z]"
+	latinJoinedStartRegexp = anyRegexp + "[^0-9a-zà-ſ]"
 
 	// These bound the number of letters of a word whose fragments are required.
 	minCoveredLetters, maxCoveredLetters = 3, 7
+	// maxRareLetters bounds it for a word that has minCoveredLetters rare ones, and no digit.
+	maxRareLetters = 4
+	// maxLoneSegments is the number of letters that fragmentRegexps.lone compares.
+	maxLoneSegments = 5
 	// maxFragmentSegments is the length from which a word is searched by its prefix.
 	maxFragmentSegments = 20
 	// Above targetFragmentClauses, several words share their clauses. maxFragmentClauses leaves room for the other clauses
@@ -36,7 +51,7 @@ const (
 	targetFragmentClauses, maxFragmentClauses = 300, 750
 	// Up to maxSeparateClauses in all, the words that common terms cover get more selective clauses of their own.
 	maxSeparateClauses = 700
-	// These bound the scans of the term dictionary for first fragments, and for those and splitEvidence.joinedRegexp together.
+	// These bound the scans of the term dictionary for first fragments, and for those and splitEvidence.joinedRegexps together.
 	maxStartScans, maxFragmentScans = 6, 12
 )
 
@@ -44,10 +59,16 @@ const (
 type fragmentRegexps struct {
 	// joined matches a term in which the first fragment follows another word. It takes a scan of the term dictionary, and covering does not.
 	joined string
+	// afterReference is joined for a first fragment that follows a reference without its semicolon. It is nil for a text without markup.
+	afterReference []string
+	// lone is a cheaper superset of joined and afterReference. The automaton for those of several words would grow exponentially.
+	lone []string
 	// covering has the most selective expression first.
 	covering []string
 	// start matches the first fragment. head matches those first fragments that are too short for joined.
 	start, head string
+	// joinedStart matches what precedes the first fragment in joined.
+	joinedStart string
 	// rareLetterCount is the number of letters after the first that none of commonTerms covers.
 	rareLetterCount int
 	// buildEvidence calls buildSplitEvidence.
@@ -56,42 +77,68 @@ type fragmentRegexps struct {
 
 // buildFragmentRegexps returns nil if an expression would be too long.
 func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup bool) *fragmentRegexps {
-	pattern, end := word.Pattern, fragmentEndRegexp
+	pattern, end, joinedStart := word.Pattern, fragmentEndRegexp, joinedStartRegexp
+	if isASCII(word.Canonical) {
+		end, joinedStart = wordEndRegexp, latinJoinedStartRegexp
+	}
 	if isPrefix || len(pattern) > maxFragmentSegments {
 		pattern, end = pattern[:min(len(pattern), maxFragmentSegments)], anyRegexp
 	}
 	atoms := make([]string, len(pattern))
 	indexes, rareLetterCount := selectCoveredLetters(pattern, end == anyRegexp)
+	hasRareLetters := rareLetterCount >= minCoveredLetters && !hasDigit(word)
+	if hasRareLetters {
+		indexes = indexes[:min(rareLetterCount, maxRareLetters)]
+	}
 	for index, segment := range pattern {
 		atoms[index] = formatFragmentAtom(segment)
 	}
-	formatTail := func(index int, end string) string {
-		return strings.Join(atoms[index:], "(") + end + strings.Repeat(")?", len(atoms)-1-index)
-	}
 	first := slices.Min(indexes)
-	joined := strings.Join(atoms[:first], "") + formatTail(first, "")
-	result := &fragmentRegexps{joined: joinedStartRegexp + joined + end, rareLetterCount: rareLetterCount}
-	result.start, result.head = formatTail(0, end), strings.Join(atoms[:first], "(")+strings.Repeat(")?", max(first-1, 0))
-	result.buildEvidence = func() *splitEvidence { return buildSplitEvidence(word, isPrefix, first, result.head) }
+	joined := strings.Join(atoms[:first], "") + formatPrefixes(atoms[first:], "")
+	result := &fragmentRegexps{joined: joinedStart + joined + end, joinedStart: joinedStart, rareLetterCount: rareLetterCount}
+	lone := joined + end
+	if loneCount := min(max(maxLoneSegments, first+1), len(atoms)); loneCount >= maxLoneSegments || end == anyRegexp {
+		lone = strings.Join(atoms[:first], "") + formatPrefixes(atoms[first:loneCount], anyRegexp) + "_?"
+	}
+	result.lone = []string{joinedStart + lone}
+	result.start, result.head = formatPrefixes(atoms, end), formatPrefixes(atoms[:first], "")
+	buildEvidence := buildSplitEvidence
 	if readsMarkup {
-		result.start = formatMarkupFragment(result.start, word, pattern[0])
-		result.buildEvidence = func() *splitEvidence { return buildMarkupEvidence(word, isPrefix, first, result.head) }
+		result.start, buildEvidence = formatMarkupFragment(result.start, word, pattern[0], end), buildMarkupEvidence
+		result.afterReference = listAfterReferenceRegexps(joined, atoms, end)
+		result.lone = append(result.lone, markup.UnterminatedSeparatorExpression+lone)
+	}
+	result.buildEvidence = func() *splitEvidence {
+		if hasRareLetters { // The covering terms are evidence enough.
+			return nil
+		}
+		return buildEvidence(word, isPrefix, first, result.head)
 	}
 	for slot, index := range indexes {
 		head := ""
 		for _, atom := range atoms[:index] {
 			head = "(" + head + atom + ")?"
 		}
-		result.covering = append(result.covering, head+formatTail(index, end))
+		result.covering = append(result.covering, head+formatPrefixes(atoms[index:], end))
 		if readsMarkup {
-			result.covering[slot] = formatMarkupFragment(result.covering[slot], word, pattern[index])
+			result.covering[slot] = formatMarkupFragment(result.covering[slot], word, pattern[index], end)
 		}
 		if len(result.covering[slot]) > maxRegexpLength-len(joinedStartRegexp+"()") {
 			return nil
 		}
 	}
+	if readsMarkup && len(markup.UnterminatedSeparatorExpression+"()"+joined+fragmentEndRegexp) > maxRegexpLength {
+		return nil
+	}
 	return result
 }
+
+// formatPrefixes returns an expression for each sequence of the first atoms. end follows the complete one.
+func formatPrefixes(atoms []string, end string) string {
+	return strings.Join(atoms, "(") + end + strings.Repeat(")?", max(len(atoms)-1, 0))
+}
+
+func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
 
 // commonTerms occur in most English texts, so to require a letter that one of them covers excludes few documents.
 var commonTerms = strings.Fields("a e i al am an as at be by do he if in is it me my no of on or re so to up us we all and are can for has not one our the was you have that will with")
@@ -174,6 +221,7 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 	})
 	chunkSize := 1 + (b.lenientWordCount*letterCount-1)/targetFragmentClauses
 	var heads []string
+	wordByHead := map[string]*fragmentRegexps{}
 	needsStartScan := map[string]bool{}
 	clausesByHead, startsByHead := map[string][]object{}, map[string][]string{}
 	for maxCount := maxSeparateClauses * len(words) / b.lenientWordCount; len(words) > 0; words = words[1:] {
@@ -184,18 +232,22 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 		head := words[0].head
 		needsStartScan[head] = needsStartScan[head] || words[0].rareLetterCount < minCoveredLetters
 		if clausesByHead[head] == nil {
-			heads = append(heads, head)
+			heads, wordByHead[head] = append(heads, head), words[0]
 		}
 		regexpCount += clauseCount
 		clausesByHead[head], startsByHead[head] = append(clausesByHead[head], clause), append(startsByHead[head], words[0].start)
 	}
 	for _, head := range heads {
 		required := []object{buildOr(clausesByHead[head]...)}
-		start := formatAlternation(append(startsByHead[head], joinedStartRegexp+head))
+		start := formatAlternation(startsByHead[head])
 		if head != "" && needsStartScan[head] && b.fragmentScanCount < maxStartScans && len(start) <= maxRegexpLength {
 			b.fragmentScanCount++
-			regexpCount++
-			required = append(required, buildRegexpClauses(path, start)...)
+			starts := []string{start, wordByHead[head].joinedStart + head}
+			if wordByHead[head].afterReference != nil {
+				starts = append(starts, markup.UnterminatedSeparatorExpression+head)
+			}
+			regexpCount += len(starts)
+			required = append(required, buildOr(buildRegexpClauses(path, starts...)...))
 		}
 		clauses = append(clauses, buildAnd(required))
 	}
@@ -214,7 +266,7 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 func (b *queryBuilder) buildSeparateClause(path string, word *fragmentRegexps, letterCount int) (clause object, clauseCount int) {
 	required := buildRegexpClauses(path, word.covering[:min(letterCount, len(word.covering))]...)
 	evidence := word.buildEvidence()
-	if evidence != nil && evidence.joinedRegexp != "" {
+	if evidence != nil && evidence.joinedRegexps != nil {
 		if b.fragmentScanCount++; b.fragmentScanCount > maxFragmentScans {
 			evidence = nil
 		}

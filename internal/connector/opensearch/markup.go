@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,20 +17,26 @@ import (
 //
 // Markup ends a term as U+200B does (lenient.go), so it splits a word into the same fragments. Three things differ: the terms of a tag
 // stand between the fragments, a letter can be the term of a reference, and the analyzer does not end a term at the underscore of
-// Textile's [_x_] or at the semicolon between two digits.
+// Textile's [_x_] or at the semicolon between two digits. A reference without its semicolon is joined with the fragment that follows it.
 
 // afterReferenceRegexp matches a numeric reference at the start of a term that continues with a digit.
 const afterReferenceRegexp = "([0-9]+|x[0-9a-f]+);"
 
+// maxCodesPerPattern keeps a list of numeric references within maxRegexpLength.
+const maxCodesPerPattern = 50
+
 func hasDigit(word spelling.Word) bool { return strings.ContainsAny(word.Canonical, "0123456789") }
 
-// formatMarkupFragment widens fragmentRegexp, which matches the terms that cover segment of word.
-func formatMarkupFragment(fragmentRegexp string, word spelling.Word, segment []string) string {
-	start := "_?"
+// formatMarkupFragment widens fragmentRegexp, which matches the terms that cover segment of word. end matches what may follow the word.
+func formatMarkupFragment(fragmentRegexp string, word spelling.Word, segment []string, end string) string {
+	start, references := "(_|" + markup.UnterminatedFragmentExpression + ")?", formatReferenceTerms(segment)
 	if hasDigit(word) {
-		start = "(_|" + afterReferenceRegexp + ")?"
+		start = "(_|" + markup.UnterminatedFragmentExpression + "|" + afterReferenceRegexp + ")?"
 	}
-	return formatAlternation([]string{start + fragmentRegexp + "_?", formatReferenceTerms(segment) + "(;.*)?"})
+	if hasDigit(word) || end == anyRegexp || !isASCII(word.Canonical) {
+		references += "(;.*)?"
+	}
+	return formatAlternation([]string{start + fragmentRegexp + "_?", references})
 }
 
 // formatReferenceTerms returns an expression for the terms of the references to the characters of segment.
@@ -40,24 +47,50 @@ func formatReferenceTerms(segment []string) string {
 
 // listReferenceTerms returns expressions for the terms of the named references and of the numeric ones.
 func listReferenceTerms(names []string, codes []rune) (nameTerms, numberTerms []string) {
-	var decimals, hexadecimals []string
-	for _, code := range codes {
-		decimals, hexadecimals = append(decimals, strconv.Itoa(int(code))), append(hexadecimals, strconv.FormatInt(int64(code), 16))
-	}
 	for _, name := range names {
 		nameTerms = append(nameTerms, strings.ToLower(name))
 	}
 	slices.Sort(nameTerms)
-	return slices.Compact(nameTerms), []string{"0*" + formatAlternation(decimals), "x0*" + formatAlternation(hexadecimals)}
+	return slices.Compact(nameTerms), []string{"0*" + formatNumbers(codes, 10), "x0*" + formatNumbers(codes, 16)}
 }
 
-// listUnterminatedRegexps returns expressions for the terms in which a reference without its semicolon is joined with a part of a word of
-// predicates. Each starts with that reference, so none takes a scan of the term dictionary.
+// formatNumbers returns an expression for codes in base. Those that differ only in their last digit share an alternative.
+func formatNumbers(codes []rune, base int) string {
+	lastDigitsByPrefix := map[string]string{}
+	for _, code := range codes {
+		digits := strconv.FormatInt(int64(code), base)
+		lastDigitsByPrefix[digits[:len(digits)-1]] += digits[len(digits)-1:]
+	}
+	var patterns []string
+	for _, prefix := range slices.Sorted(maps.Keys(lastDigitsByPrefix)) {
+		if lastDigits := lastDigitsByPrefix[prefix]; len(lastDigits) > 1 {
+			patterns = append(patterns, prefix+"["+lastDigits+"]")
+		} else {
+			patterns = append(patterns, prefix+lastDigits)
+		}
+	}
+	return formatAlternation(patterns)
+}
+
+// listAfterReferenceRegexps returns fragmentRegexps.afterReference. fragment matches the first fragments of the word that atoms spell.
+func listAfterReferenceRegexps(fragment string, atoms []string, end string) []string {
+	const start = markup.UnterminatedSeparatorExpression
+	if end != anyRegexp {
+		return []string{start + fragment + end}
+	}
+	// Many terms start with a name and two letters, as "notice" does.
+	return []string{start + fragment + wordEndRegexp, start + strings.Join(atoms, "") + end}
+}
+
+// listUnterminatedRegexps returns expressions for the terms in which a reference without its semicolon stands inside a word of predicates, and
+// is joined with what follows. Each starts with that reference, so none takes a scan of the term dictionary.
 func listUnterminatedRegexps(predicates []*query.Predicate) (expressions []string) {
 	var characters []rune
+	hasPrefix := false
 	for _, predicate := range predicates {
-		if predicate.ReadsMarkup {
-			for _, word := range spelling.ExpandWords(predicate.Value, predicate.Operator == query.OpMatchPrefix) {
+		if isPrefix := predicate.Operator == query.OpMatchPrefix; predicate.ReadsMarkup && predicate.IsLenientAtSource {
+			hasPrefix = hasPrefix || isPrefix
+			for _, word := range spelling.ExpandWords(predicate.Value, isPrefix) {
 				characters = append(characters, spelling.ListCharacters(slices.Concat(word.Pattern...))...)
 			}
 		}
@@ -66,22 +99,41 @@ func listUnterminatedRegexps(predicates []*query.Predicate) (expressions []strin
 		return nil
 	}
 	slices.Sort(characters)
-	patterns, letters := []string{"nbsp.+"}, "_"
+	// A term such as "100mg" starts with a decimal code too, so only a letter of the words may follow one.
+	const otherCharacters = "_\u0080-\U0010ffff"
+	letters := ""
+	if hasPrefix {
+		letters = "a-z"
+	}
+	var names []string
+	var codes []rune
 	for _, character := range slices.Compact(characters) {
 		if unicode.IsLower(character) && character < utf8.RuneSelf {
 			letters += string(character)
 		}
 		if markup.IsUnterminatedLetter(character) {
-			names, numbers := listReferenceTerms(markup.ListReferences(character))
-			patterns = append(patterns, formatAlternation(numbers)+"[^0-9.,;].*")
-			if character <= unicode.MaxLatin1 && names != nil {
-				patterns = append(patterns, formatAlternation(names)+".+")
+			characterNames, characterCodes := markup.ListReferences(character)
+			if codes = append(codes, characterCodes...); character <= unicode.MaxLatin1 {
+				names = append(names, characterNames...)
 			}
 		}
 	}
-	patterns = append(patterns, markup.UnterminatedSeparatorExpression+"["+letters+"\u0080-\U0010ffff].*")
+	nameTerms, _ := listReferenceTerms(names, nil)
+	// After a letter, the analyzer keeps some punctuation in the term too.
+	const punctuation = "'.:"
+	var patterns []string
+	for _, name := range nameTerms {
+		patterns = append(patterns, name+".")
+	}
+	for chunk := range slices.Chunk(append(codes, []rune(markup.UnterminatedInvisibles)...), maxCodesPerPattern) {
+		_, numbers := listReferenceTerms(nil, chunk)
+		patterns = append(patterns, numbers[0]+"["+letters+otherCharacters+"]", numbers[1]+"[g-z"+punctuation+otherCharacters+"]")
+	}
 	for _, pattern := range patterns {
-		expressions = appendAlternative(expressions, pattern, maxRegexpLength)
+		expressions = appendAlternative(expressions, pattern, maxRegexpLength-len("()"+anyRegexp))
+	}
+	for index, expression := range expressions {
+		expressions[index] = "(" + expression + ")" + anyRegexp
 	}
 	return expressions
 }
@@ -99,10 +151,12 @@ func buildMarkupEvidence(word spelling.Word, isPrefix bool, headCount int, headR
 		}
 		return hasLongFragment
 	})
-	references := formatReferenceTerms(slices.Concat(word.Pattern...))
-	besideUnderscore := "_.*|[" + word.Canonical + "]+_"
-	evidence.rareRegexp = formatAlternation([]string{evidence.rareRegexp + "_?", references, markup.TermExpression, besideUnderscore})
-	if len(evidence.rareRegexp) > maxRegexpLength {
+	evidence.rarePatterns = append(evidence.rarePatterns, formatReferenceTerms(slices.Concat(word.Pattern...)), markup.TermExpression)
+	evidence.rarePrefixes = append(evidence.rarePrefixes, "["+word.Canonical+"]*_", markup.UnterminatedFragmentExpression, markup.TermPrefixExpression)
+	if evidence.joinedRegexps != nil {
+		evidence.joinedRegexps = append(evidence.joinedRegexps, markup.UnterminatedSeparatorExpression+headRegexp)
+	}
+	if len(formatAlternation(evidence.rarePatterns)) > maxRegexpLength {
 		return nil
 	}
 	return evidence

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -47,13 +48,30 @@ func TestMarkupIsSearchedAsDisplayed(t *testing.T) {
 		conformance.CheckUnterminatedReferences(t, f.newSubject(t, markupKeys+"unterminated").OpenConnector(t))
 	})
 	t.Run("EverySplit", func(t *testing.T) {
-		words := []string{"ito", "sato", "into", "stand", "andy", "471"}
+		words := []string{"ito", "sato", "into", "stand", "andy", "471", "fxqzk", "intone"}
 		f.createTextIndex(t, "splits", conformance.ListMarkupSplits(words))
 		queries := words
 		for _, word := range words {
 			queries = append(queries, word+"*", word[:len(word)-1]+"*")
 		}
 		conformance.CompareWithUnpushed(t, f.newSubject(t, markupKeys+"splits").OpenConnector(t), queries)
+	})
+	t.Run("CutTokens", func(t *testing.T) {
+		// The analyzer cuts a token at 255 code units.
+		words := []string{"ito", "stand", "kickback", "47110", "straße", "перевод"}
+		var texts []string
+		for _, word := range words {
+			for length := 240; length <= 256; length++ {
+				for _, prefix := range []string{strings.Repeat("q", length) + ".", strings.Repeat("_", length), strings.Repeat("q", length) + "_"} {
+					texts = append(texts, prefix+word, prefix+word+"_q", prefix+strings.ToUpper(word)+"q")
+				}
+			}
+		}
+		f.createTextIndex(t, "cut", texts)
+		queries := append(words, "sta*", "kickb*", "пере*", strings.Join(words, " OR "))
+		for _, fields := range []string{"{type: text}", "{type: text, markup: false}"} {
+			conformance.CompareWithUnpushed(t, f.newSubject(t, "id_field: id\nindex: cut\nfields: {body: "+fields+"}").OpenConnector(t), queries)
+		}
 	})
 	t.Run("PushedFilterKeepsEveryMatch", func(t *testing.T) {
 		random := rand.New(rand.NewPCG(2, 0))

@@ -4,13 +4,16 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"unicode"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
@@ -38,9 +41,19 @@ func captureNumberListSearch(t *testing.T) string {
 }
 
 func TestListOfNumbersScansTheTermDictionaryFewTimes(t *testing.T) {
-	scanCount := strings.Count(captureNumberListSearch(t), joinedStartRegexp)
+	scanCount := strings.Count(captureNumberListSearch(t), anyRegexp+"[^0-9a-z")
 	assert.Positive(t, scanCount)
 	assert.LessOrEqual(t, scanCount, 16)
+}
+
+func TestUnusualTermRegexpHasEveryIgnoredCharacter(t *testing.T) {
+	ignoredPattern := regexp.MustCompile(spelling.IrregularCharacters + "|[\u0307" + spelling.InvisibleCharacters + "]")
+	termPattern := regexp.MustCompile("^(?:" + unusualTermRegexp + ")$")
+	for character := range rune(unicode.MaxRune) {
+		if term := "a" + string(character) + "b"; ignoredPattern.MatchString(term) {
+			assert.Regexp(t, termPattern, term)
+		}
+	}
 }
 
 func TestListOfNumbersTakesFewExpressions(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 )
 
 const (
@@ -144,9 +145,12 @@ func (b *queryBuilder) buildTermsClause(path string, alternatives [][]string, is
 	if len(phrases) <= maxSeparatePhrases {
 		lists = slices.AppendSeq(lists[:1], slices.Chunk(phrases, 1))
 	}
-	clauses := buildRegexpClauses(path, longTermRegexp, irregularTermRegexp)
+	clauses := buildRegexpClauses(path, irregularTermRegexp)
 	if isLenient {
-		clauses = append(clauses, buildRegexpClauses(path, invisibleTermRegexp)...)
+		clauses = buildRegexpClauses(path, unusualTermRegexp)
+	}
+	if slices.ContainsFunc(slices.Concat(alternatives...), func(expression string) bool { return b.fragmentsByRegexp[expression] == nil }) {
+		clauses = append(clauses, buildRegexpClauses(path, longTermRegexp)...)
 	}
 	for _, terms := range lists {
 		if terms != nil {
@@ -172,16 +176,22 @@ func (b *queryBuilder) buildTermList(path string, terms [][]string) object {
 	var clauses []object
 	for _, group := range store.GroupWords(terms) {
 		var words []*fragmentRegexps
+		var afterReferences []string
 		for _, expression := range group {
 			if word := b.fragmentsByRegexp[expression]; word != nil {
-				words = append(words, word)
+				words, afterReferences = append(words, word), append(afterReferences, word.afterReference...)
 			}
 		}
 		alternatives, fragmentCount := b.buildFragmentClauses(path, words)
-		if merged := mergeRegexps(group); b.regexpCount+len(merged) <= maxRegexpCount && b.fragmentClauseCount+fragmentCount <= maxFragmentClauses {
+		afterReferences = mergeRegexps(afterReferences) // They take no scan, and their number follows that of merged.
+		merged := mergeRegexps(group)
+		if len(group) == 1 && len(words) == 1 {
+			merged, afterReferences = words[0].lone, nil
+		}
+		if b.regexpCount+len(merged) <= maxRegexpCount && b.fragmentClauseCount+fragmentCount <= maxFragmentClauses {
 			b.regexpCount += len(merged)
 			b.fragmentClauseCount += fragmentCount
-			clauses = append(clauses, buildOr(append(buildRegexpClauses(path, merged...), alternatives...)...))
+			clauses = append(clauses, buildOr(append(buildRegexpClauses(path, slices.Concat(merged, afterReferences)...), alternatives...)...))
 		}
 	}
 	return buildAnd(clauses)
@@ -248,7 +258,7 @@ func mergeRegexps(expressions []string) (merged []string) {
 	patternsByTemplate := map[string][]string{}
 	for _, pattern := range expressions {
 		template := " "
-		for _, before := range []string{wordStartRegexp, joinedStartRegexp, anyRegexp} {
+		for _, before := range []string{wordStartRegexp, joinedStartRegexp, latinJoinedStartRegexp, markup.UnterminatedSeparatorExpression, anyRegexp} {
 			if rest, isFound := strings.CutPrefix(pattern, before); isFound {
 				template = before + template
 				pattern = rest

@@ -20,7 +20,7 @@ const (
 	EscapedMarkupExpression = `&lt;/|&amp;#?[0-9A-Za-z]+;`
 
 	// UnterminatedReferenceExpression is found in a text with a reference that lacks its semicolon. Such a text can have any word too.
-	UnterminatedReferenceExpression = `&(#[0-9]+([^0-9;]|$)|#[xX][0-9A-Fa-f]+([^0-9A-Fa-f;]|$)|nbsp[^ ;]|(` + latin1Names + `)([^;]|$))`
+	UnterminatedReferenceExpression = `&(#[0-9]+([^0-9;]|$)|#[xX][0-9A-Fa-f]+([^0-9A-Fa-f;]|$)|nbsp[^ ;]|(` + legacyNames + `)([^;]|$))`
 
 	// SplitWordExpression is found in every text that has markup or a character reference inside a word.
 	SplitWordExpression = wordCharacter + `(` + inlineTag + `|<!--.*-->|` + bbCodeInlineSyntax + `|` + jiraInlineSyntax + `|\]\(.*\)|` +
@@ -36,5 +36,5 @@ const (
 
 	// SkippedStartExpression matches the start of whatever has a letter or a digit, and can stand between the words of a phrase.
 	// It ends with neither.
-	SkippedStartExpression = `([][<&{|]|~~|":|![^ \n]|%\()`
+	SkippedStartExpression = `([][<&{|]|~~|":|![^ \n]|%\(|\n[ \t]*(` + blockNames + "|```))"
 )

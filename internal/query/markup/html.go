@@ -76,7 +76,7 @@ func (r *renderer) readAngleBracket(start int) int {
 		return r.readUnknownTag(start, length)
 	}
 	if !isEndTag && (name == "script" || name == "style") {
-		length = max(length, r.findText(start+length, "</"+rest[1:1+len(name)]+">")-start)
+		length = max(length, r.findEndTag(start+length, name)-start)
 	}
 	outputOffset := r.getOutputOffset(start)
 	r.applyEffect(start, length, kind)
@@ -89,7 +89,11 @@ func (r *renderer) readAngleBracket(start int) int {
 
 // isHiddenSpan reports whether tag, a start tag of the element name, is a span that a browser does not display.
 func isHiddenSpan(name, tag string) bool {
-	return name == "span" && (strings.Contains(tag, "display:none") || strings.Contains(tag, "display: none"))
+	if name != "span" {
+		return false
+	}
+	tag = strings.ToLower(tag)
+	return strings.Contains(tag, "display:none") || strings.Contains(tag, "display: none")
 }
 
 // readUnknownTag leaves a tag with references to the other rules, since its attributes may be text.

@@ -15,11 +15,14 @@ const (
 	// MinLongFragmentLength is the number of ASCII letters and digits from which a fragment is long.
 	MinLongFragmentLength = 3
 	// TermExpression matches those terms in lower case, in the syntax that Lucene and Go share.
-	TermExpression = `[bpsu]|br|div|li|td|span|em|strong|strike|font|href|wbr|su[bp]|del|ins|ref|r[pt]|img|url|https?|color(:.*)?|` +
-		`lt|amp|shy|zwn?j|lrm|rlm|(0*(173|820[3-7]|8288|65279)|x0*(ad|200[b-f]|2060|feff))(;.*)?`
+	TermExpression = `[bpsu]|br|div|li|td|span|em|strong|strike|font|href|wbr|su[bp]|del|ins|ref|r[pt]|img|url|https?|color|` +
+		`lt|amp|shy|zwn?j|lrm|rlm|` + invisibleNumbers
+	// TermPrefixExpression matches the start of the longer terms that the analyzer makes of some of them.
+	TermPrefixExpression = `color:|(` + invisibleNumbers + `);`
+	invisibleNumbers     = `0*(173|820[3-7]|8288|65279)|x0*(ad|200[b-f]|2060|feff)`
 )
 
-var termPattern = regexp.MustCompile(`^(?i:` + TermExpression + `)$`)
+var termPattern = regexp.MustCompile(`^(?i:` + TermExpression + `|(` + TermPrefixExpression + `).*)$`)
 
 // noteMarkup records whether piece has one of the terms of TermExpression. It returns false if piece has no term at all.
 func (r *renderer) noteMarkup(piece string) (hasTerm bool) {

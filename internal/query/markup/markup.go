@@ -26,7 +26,7 @@ func MayOccurInJSON(value []byte) bool {
 	content := value[1:max(1, len(value)-1)] // The brackets of an array are no markup.
 	for index := 0; ; index++ {
 		if index = simd.FindMember(content, index, markupBytes); index == len(content) {
-			return false
+			return mayHaveLineMarkerInJSON(content)
 		}
 		if mayStartMarkup(content[index:]) {
 			return true
@@ -45,7 +45,7 @@ func mayStartMarkup(text []byte) bool {
 	case '\'':
 		return bytes.HasPrefix(text, []byte(`''`))
 	case '"':
-		return bytes.HasPrefix(text, []byte(`":`))
+		return bytes.HasPrefix(text, []byte(`":`)) || startsLineMarkerInJSON(text[1:])
 	case '%':
 		return bytes.HasPrefix(text, []byte(`%(`))
 	case '!', '&':
@@ -102,7 +102,7 @@ type renderer struct {
 	openRange optionalRange
 	// tagRun is the last run of adjacent tags that canJoin has examined.
 	tagRun tagRun
-	// absentTexts lists what findText has not found, so that no search to the end is repeated.
+	// absentTexts lists what findText or findEndTag has not found, so that no search to the end is repeated.
 	absentTexts []string
 	hasBBCode   bool
 	// hasMarkupTerm is true once a piece of markup had a term of TermExpression.
@@ -114,7 +114,7 @@ const maxAlternativeCount = 100_000
 
 func renderText(stored string) reading.Text {
 	r := renderer{stored: stored, hasBBCode: strings.Contains(stored, "[/")}
-	for index := 0; index < len(stored); index++ {
+	for index := r.readLineMarker(0); index < len(stored); index++ {
 		if index == r.openRange.storedEnd {
 			r.closeOptionalRange()
 		}
@@ -125,6 +125,8 @@ func renderText(stored string) reading.Text {
 		case first == '&':
 			r.readEscapedTag(index)
 			length = r.readReference(index)
+		case first == '\n':
+			length = 1 + r.readLineMarker(index+1)
 		case wikiRulesByFirstByte[first] != nil:
 			length = r.readWikiMarkup(index)
 		}
@@ -226,6 +228,22 @@ func (r *renderer) addOptionalJoin(start, end int) {
 		}
 	}
 	r.wordAlternatives = append(r.wordAlternatives, reading.Alternative{Start: start, End: end})
+}
+
+// findEndTag is findText for the end tag of the element name, in any case. name must be in lower case.
+func (r *renderer) findEndTag(start int, name string) int {
+	for offset := start; !slices.Contains(r.absentTexts, name); {
+		index := strings.Index(r.stored[offset:], "</")
+		if index < 0 {
+			r.absentTexts = append(r.absentTexts, name)
+			break
+		}
+		if found, _, length := parseTag(r.stored[offset+index:]); strings.EqualFold(found, name) {
+			return offset + index + length
+		}
+		offset += index + len("</")
+	}
+	return -1
 }
 
 // findText returns the offset after the first occurrence of text from start on, or -1. start must not decrease between calls.

@@ -26,6 +26,9 @@ var wordsByStoredText = map[string]string{
 	"[wire|https://x.example/a] <https://x.example|transfer>": "wire transfer",
 	"[wire](https://x.example/a_(b) \"title\") trans**fer**":  "wire transfer",
 	"[[Payment|wire]] [https://x.example trans''fer'']":       "wire transfer",
+	"a<style>b</STYLE\n>c<Script>d</b></scripts></sCript>e":   "a c e",
+	"h1. wire\n\t bq. transfer\np. 12 h2. x":                  "wire transfer p 12 h2 x",
+	"a\n\tpre. b\n```go\nc":                                   "a pre b go c",
 	`"wire":https://x.example/a trans[*fer*]`:                 "wire transfer",
 }
 

@@ -55,6 +55,7 @@ var wikiRulesByFirstByte = indexWikiRules(
 	// Jira
 	newWikiRule("{color {* {_ {+ {^ {~ {-", jiraInlineSyntax, wikiRule{kind: joins}),
 	newWikiRule("{q {c {n {p {a", `\{(quote|code|noformat|panel|anchor)(:[^{}]*)?\}`, wikiRule{kind: separates}),
+	newWikiRule("{i {n {t {w {e {s {c {h", `\{(info|note|tip|warning|expand|excerpt|toc|section|column|status|html)(:[^{}]*)?\}`, wikiRule{kind: mayBeSkipped}),
 	newWikiRule("|", `\|(`+linkSchemes+`|[#^])[^][|]*(\|[^][|]*){0,8}\]`, wikiRule{kind: separates}),
 	newWikiRule("|", `\|[^][|\n]*\]`, wikiRule{kind: mayBeSkipped, isContainer: true}),
 	// Markdown
@@ -67,9 +68,9 @@ var wikiRulesByFirstByte = indexWikiRules(
 	// Textile
 	newWikiRule(`":`, `":(`+linkSchemes+`|/)[^\s<>"]*[\pL\pM\pN/]`, wikiRule{kind: separates}),
 	newWikiRule("{ %(", `\{[a-z-]+:[^{}]*\}|%\([\w#-]+\)`, wikiRule{kind: mayBeSkipped}),
-	// Images and footnotes
+	// Images, footnotes and check boxes
 	newWikiRule("!", `![^\s!]+\.[A-Za-z]{3,4}([|(][^!\n]*)?!`, wikiRule{kind: mayBeSkipped}),
-	newWikiRule("[", `\[(\^[\w-]+|\d{1,3})\]`, wikiRule{kind: mayBeSkipped}),
+	newWikiRule("[", `\[(\^[\w-]+|\d{1,3}|[xX])\]`, wikiRule{kind: mayBeSkipped}),
 	// Emphasis
 	newWikiRule("{{ }} ]] [* [_ *] _]", bracketSyntax, wikiRule{kind: joins, isPunctuation: true}),
 	newWikiRule("* ~ ` ''", emphasisSyntax, wikiRule{isPunctuation: true, isEmphasis: true}),

@@ -42,12 +42,20 @@ func CheckMarkup(t *testing.T, connector source.Connector) {
 }
 
 // UnterminatedTexts holds the field body of the rows of CheckUnterminatedReferences. The ids count from 1.
-var UnterminatedTexts = []string{"M&#252nchen", "Caf&eacute and K&oumlln", "bribe&nbspoffer", "&#8220secret&#xa0łódź"}
+var UnterminatedTexts = []string{
+	"M&#252nchen", "Caf&eacute and K&oumlln", "bribe&nbspoffer", "&#8220secret&#xa0łódź",
+	"he said &quotpayoff&quot twice", "wire &AMP cash&gtbonus;", "the &#39slush&#x27 &laquofund", "ki&#99kback", "laun&shyder Vi&#7879t",
+	"<style>p {a: b}</STYLE >hidden<SCRIPT>go()</script> ledger", "h1. Offshore\r\n h2. accounts\nbq. in\np(note). Panama\n```text\nCity\n```",
+}
 
 // CheckUnterminatedReferences checks the searches of a source whose rows have UnterminatedTexts, with and without a gateway.
 func CheckUnterminatedReferences(t *testing.T, connector source.Connector) {
 	t.Helper()
-	for text, expectedID := range map[string]string{"münchen": "1", "café": "2", "köln": "2", `"bribe offer"`: "3", "secret": "4", "łódź": "4"} {
+	for text, expectedID := range map[string]string{
+		"münchen": "1", "café": "2", "köln": "2", `"bribe offer"`: "3", "secret": "4", "łódź": "4", "payoff": "5", `"said payoff twice"`: "5",
+		`"wire cash bonus"`: "6", "bonus": "6", "slush": "7", `"slush fund"`: "7", "kickback": "8", "kickb*": "8", "launder": "9", "việt": "9",
+		`"hidden ledger"`: "10", "ledger NOT go": "10", `"offshore accounts in panama city"`: "11", "offshore NOT h1 NOT h2": "11",
+	} {
 		CheckWalks(t, connector, api.SearchRequest{Query: text}, []string{expectedID})
 	}
 }
@@ -60,10 +68,11 @@ var (
 		"<!-- a <p> b -->", "<x:y>", "<sup>1</sup>", "<del>old</del>", "<img src=a>", "&shy;", "&#8203;", "&#xfe0f;", "\u200b<b>", "<b>\n", "&#10;",
 		"[b]", "[/color]", "[url=http://x.example]", "{color:#f00}", "{*}", "{_}", "{{", "}}", "**", "*", "~~", "`", "''", "]]", "[_", "_]", "[*",
 		"](http://x.example/a_(b))", "&lt;b&gt;&lt;/b&gt;", "</w:t><w:r><w:t>", "<del>a<s>b</s></del>",
-		`<span style="display:none">x</span>`,
+		`<span style="display:none">x</span>`, "&shy", "&#8203", "&#847",
 	}
 	markupBetweenWords = []string{
-		"&nbsp", "&#160", "&#x2014", "&#8221",
+		"&nbsp", "&#160", "&#x2014", "&#8221", "&quot", "&AMP", " &lt", "&not", "&frac12", "&#39", "&#9", "&#x27", "&#8364", "&quot ",
+		"\nh2. ", "\n bq. ", "\np(a). ", "\n```go\n", "<style>a</STYLE>", "{info:title=a}", " [x] ",
 		" ", " ", "&nbsp;", "&nbsp ", "&#160;", "&amp;", "&rarr;", "</p><p>", "</td>\n<td class=a>", "<style>p {a: b}</style>", " <sup>a b</sup> ", "<dd>",
 		"|http://x.example] ", " [[A page|", " [http://x.example ", `":http://x.example/ü `, " %{color:red}", " %(note)", " !a.png! ", "[12] ", "][ref] ",
 		"{quote}", "{code:java}", "[quote=Dana]", " {{cite|a b}} ", " <https://x.example|", "<![CDATA[", ".", "_",
@@ -109,8 +118,29 @@ func addMarkup(random *rand.Rand, word string) string {
 	return strings.Join(pieces, "")
 }
 
+// listUnterminatedSplits returns each of words after a reference without its semicolon, with U+200B at each set of positions, and with each
+// of its letters as such a reference.
+func listUnterminatedSplits(words []string) (texts []string) {
+	for _, word := range words {
+		for mask := range 1 << (len(word) - 1) {
+			var split string
+			for index, letter := range word {
+				split += string(letter) + strings.Repeat("\u200b", mask>>index&1)
+			}
+			texts = append(texts, "&quot"+split, "&lt"+split+"_q", "q&#39"+split+".q", "&#x2022"+split+"q")
+		}
+		for index, letter := range word {
+			for _, format := range []string{"%s&#%d%s", "%s&#x%X%s.q", "%s&#0%d%sq"} {
+				texts = append(texts, fmt.Sprintf(format, word[:index], letter, word[index+1:]))
+			}
+		}
+	}
+	return texts
+}
+
 // ListMarkupSplits returns each of words with each piece of markup at each set of positions.
 func ListMarkupSplits(words []string) (texts []string) {
+	texts = listUnterminatedSplits(words)
 	for _, word := range words {
 		for _, piece := range append([]string{"<i>", "</a>", "<!-- to be -->", "&#8289;", "](a/b)"}, markupInWords...) {
 			for mask := 1; mask < 1<<(len(word)-1); mask++ {

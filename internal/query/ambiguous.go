@@ -33,6 +33,8 @@ var (
 	// zonedTimePattern accepts a clock time that ends with its zone.
 	zonedTimePattern   = regexp.MustCompile(`(?i)(Z|UTC|GMT|[+-][\d:]+)$`)
 	shortNumberPattern = regexp.MustCompile(`^-?\d{1,3}$`)
+	// spacedProximityPattern accepts a proximity operator with a space beside its slash. In lower case, "w/ 5" means "with 5".
+	spacedProximityPattern = regexp.MustCompile(`^((?i:o?near|around|within|adj|pre)|[WN])( +/ *|/ +)\d+($|[\s("])`)
 	// numberTailPattern accepts the groups of digits that are no term of their own, whatever the type of the field.
 	numberTailPattern = regexp.MustCompile(`^\s(0\d\d|\d{3}\s\d{3})\b`)
 )
@@ -57,6 +59,9 @@ func (p *parser) rejectAmbiguousWord(isValue bool) error {
 	after.skipSpace()
 	if isValue && word == "NOT" && after.hasOperand() {
 		return p.fail(p.offset, "write NOT before the field name (or quote it to search for it as text)")
+	}
+	if spaced := spacedProximityPattern.FindString(p.getRest()); spaced != "" && p.isNewQuery && !isValue {
+		return p.fail(p.offset, "%s is ambiguous; write the operator without a space, as in NEAR/5 (or quote it to search for it as text)", spaced)
 	}
 	for _, form := range ambiguousForms {
 		if form.isValue == isValue && form.pattern.MatchString(word) {

@@ -243,3 +243,16 @@ func TestKeywordThatEndsAtAParenthesisIsRefused(t *testing.T) {
 		require.NoError(t, mustParse(t, text).Check(schemas), text)
 	}
 }
+
+func TestProximityWithASpaceIsRefusedOnlyInANewQuery(t *testing.T) {
+	for _, text := range []string{"zebra W/ 5 otter", "zebra W /5 otter", "zebra near /5 otter", `zebra PRE /5 "sea otter"`} {
+		_, err := Parse(text)
+		require.ErrorContains(t, err, "write the operator without a space", text)
+		_, err = LatestGrammar.Parse(text)
+		require.NoError(t, err, text)
+	}
+	for _, text := range []string{"lunch w/ 5 guests", "zebra /5 otter", `zebra "W/ 5" otter`, "zebra W/5 otter"} {
+		_, err := Parse(text)
+		require.NoError(t, err, text)
+	}
+}

@@ -115,6 +115,8 @@ func (f fixture) testMarkup(t *testing.T) {
 	const keys = "fields: {body: {type: text}}"
 	f.createTextTable(t, "notes", "text", conformance.MarkupTexts, nil)
 	conformance.CheckMarkup(t, f.newSubject(t, "notes", keys).OpenConnector(t))
+	f.createTextTable(t, "unterminated", "text", conformance.UnterminatedTexts, nil)
+	conformance.CheckUnterminatedReferences(t, f.newSubject(t, "unterminated", keys).OpenConnector(t))
 	for index, columnType := range []string{"text", "json"} {
 		random, table := rand.New(rand.NewPCG(2, uint64(index))), "markup_"+columnType
 		f.createTextTable(t, table, columnType, conformance.GenerateMarkupTexts(random, 700), nil)

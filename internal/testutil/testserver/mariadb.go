@@ -26,7 +26,10 @@ type MariaDB struct {
 func StartMariaDB(t testing.TB, settings ...string) *MariaDB {
 	t.Helper()
 	server := &MariaDB{Instance: NewInstance(t, "mariadb")}
-	common := []string{"--no-defaults", "--datadir=" + filepath.Join(server.Directory, "data"), "--innodb-use-native-aio=0"}
+	// A server that starts deletes the temporary tables in its tmpdir, which crashes another that shares it.
+	common := []string{
+		"--no-defaults", "--datadir=" + filepath.Join(server.Directory, "data"), "--tmpdir=" + server.MakeDirectory("tmp"), "--innodb-use-native-aio=0",
+	}
 	program := os.Getenv("FEDSEARCH_TEST_MYSQLD")
 	if program == "" {
 		program = FindInstalledPath(t, "/usr/sbin/mariadbd")

@@ -29,7 +29,7 @@ func hasDigit(word spelling.Word) bool { return strings.ContainsAny(word.Canonic
 
 // formatMarkupFragment widens fragmentRegexp, which matches the terms that cover segment of word. end matches what may follow the word.
 func formatMarkupFragment(fragmentRegexp string, word spelling.Word, segment []string, end string) string {
-	start, references := "(_|" + markup.UnterminatedFragmentExpression + ")?", formatReferenceTerms(segment)
+	start, references := "(_|"+markup.UnterminatedFragmentExpression+")?", formatReferenceTerms(segment)
 	if hasDigit(word) {
 		start = "(_|" + markup.UnterminatedFragmentExpression + "|" + afterReferenceRegexp + ")?"
 	}

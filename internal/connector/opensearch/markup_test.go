@@ -68,7 +68,7 @@ func TestMarkupIsSearchedAsDisplayed(t *testing.T) {
 			}
 		}
 		f.createTextIndex(t, "cut", texts)
-		queries := append(words, "sta*", "kickb*", "пере*", strings.Join(words, " OR "))
+		queries := append([]string{"sta*", "kickb*", "пере*", strings.Join(words, " OR ")}, words...)
 		for _, fields := range []string{"{type: text}", "{type: text, markup: false}"} {
 			conformance.CompareWithUnpushed(t, f.newSubject(t, "id_field: id\nindex: cut\nfields: {body: "+fields+"}").OpenConnector(t), queries)
 		}

@@ -118,15 +118,21 @@ func addMarkup(random *rand.Rand, word string) string {
 	return strings.Join(pieces, "")
 }
 
+// splitWord inserts piece after each letter of word whose bit is set in mask.
+func splitWord(word, piece string, mask int) string {
+	var split strings.Builder
+	for index, letter := range word {
+		split.WriteString(string(letter) + strings.Repeat(piece, mask>>index&1))
+	}
+	return split.String()
+}
+
 // listUnterminatedSplits returns each of words after a reference without its semicolon, with U+200B at each set of positions, and with each
 // of its letters as such a reference.
 func listUnterminatedSplits(words []string) (texts []string) {
 	for _, word := range words {
 		for mask := range 1 << (len(word) - 1) {
-			var split string
-			for index, letter := range word {
-				split += string(letter) + strings.Repeat("\u200b", mask>>index&1)
-			}
+			split := splitWord(word, "\u200b", mask)
 			texts = append(texts, "&quot"+split, "&lt"+split+"_q", "q&#39"+split+".q", "&#x2022"+split+"q")
 		}
 		for index, letter := range word {
@@ -144,11 +150,7 @@ func ListMarkupSplits(words []string) (texts []string) {
 	for _, word := range words {
 		for _, piece := range append([]string{"<i>", "</a>", "<!-- to be -->", "&#8289;", "](a/b)"}, markupInWords...) {
 			for mask := 1; mask < 1<<(len(word)-1); mask++ {
-				var split strings.Builder
-				for index, letter := range word {
-					split.WriteString(string(letter) + strings.Repeat(piece, mask>>index&1))
-				}
-				texts = append(texts, split.String()+" [/x]")
+				texts = append(texts, splitWord(word, piece, mask)+" [/x]")
 			}
 		}
 	}

@@ -183,6 +183,9 @@ func fetchPage(t *testing.T, connector source.Connector, request *source.PageReq
 func TestNextPageSearchesFewOfManyMailboxes(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ mailboxCount, messageCount, maxSearchedCount int }{{500, 20_000, 70}, {10_000, 120_000, 200}} {
+		if test.mailboxCount > 500 && testing.Short() {
+			break // Under the race detector, the first page of so many mailboxes takes about as long as its timeout.
+		}
 		server := startCompany(t, test.mailboxCount, test.messageCount)
 		connector := server.openConnector(t)
 		request := source.PageRequest{Order: source.OrderNewest, MaxHintBytes: connector.Capabilities().MaxHintBytes}

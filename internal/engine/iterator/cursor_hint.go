@@ -62,6 +62,12 @@ type cursorEstimates struct {
 	following               followingReply
 }
 
+// withoutCursors returns the estimates that also hold in another selection.
+func (e cursorEstimates) withoutCursors() cursorEstimates {
+	e.pageEnd.cursor, e.following = source.Cursor{}, followingReply{}
+	return e
+}
+
 // stall finds a cycle, with Brent's algorithm, in the replies since the last new row.
 type stall struct {
 	length int64
@@ -92,6 +98,13 @@ func getDefaultHint(position proof, rowCount int64) cursorHint {
 		skip = rowCount
 	}
 	return newHint(from, skip)
+}
+
+// setEndKey changes the end of the selection of h, which has neither cursor nor next.
+func (h *cursorHint) setEndKey(endKey Key) {
+	if endKey != h.from.endKey {
+		h.from.endKey, h.estimates = endKey, h.estimates.withoutCursors()
+	}
 }
 
 // isStalled reports whether h holds progress that the proof does not.
@@ -143,7 +156,7 @@ func encodeContinuation(contract *Contract, position proof, hint cursorHint) (en
 // newStoredHint returns hint without what a resume derives from position, or nil if that is everything.
 func newStoredHint(contract *Contract, position proof, hint cursorHint) *storedHint {
 	stored, implied := &storedHint{cursorHint: hint}, getDefaultHint(position, -1)
-	implied.estimates = hint.estimates
+	implied.estimates = hint.estimates.withoutCursors() // Its selection depends on the configuration.
 	switch {
 	case hint.isStalled():
 		if !hint.skipsEmptyReplies {
@@ -158,10 +171,10 @@ func newStoredHint(contract *Contract, position proof, hint cursorHint) *storedH
 		stored.cursor = source.Cursor{}
 	}
 	if !stored.cursor.Valid && !stored.next.Valid {
-		stored.from.endKey = FirstKey
+		stored.setEndKey(FirstKey)
 	}
 	if stored.isSkipImplied = stored.cursorHint == implied; stored.isSkipImplied &&
-		hint.estimates == (cursorEstimates{}) {
+		stored.estimates == (cursorEstimates{}) {
 		return nil
 	}
 	if hint.stage != stageNone {

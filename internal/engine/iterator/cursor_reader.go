@@ -371,6 +371,6 @@ func (r *cursorReader) prefersNewSelection() bool {
 // rewind replaces the cursors by the start of the narrowest selection that holds the position.
 func (r *cursorReader) rewind() {
 	rewound := getDefaultHint(r.proof, r.rowCount)
-	rewound.from.endKey, rewound.estimates = r.hint.from.endKey, r.hint.estimates
+	rewound.from.endKey, rewound.estimates = r.hint.from.endKey, r.hint.estimates.withoutCursors()
 	r.hint = rewound
 }

@@ -197,8 +197,8 @@ func (r *RangeIterator) PlanReads(demand Demand) []*Read {
 // applyBound ends the next replies at the bound of k. Only a selection without a cursor can ask the source to do so.
 func (k *keyRange) applyBound() {
 	k.getProof().bound = k.bound
-	if from := &k.reader.hint.from; !k.hasCursor() && from.startKey.HasValue() {
-		from.endKey = k.bound
+	if hint := &k.reader.hint; !k.hasCursor() && hint.from.startKey.HasValue() {
+		hint.setEndKey(k.bound)
 	}
 }
 

@@ -100,8 +100,8 @@ func (m *timeMerge) selectBeforeHorizon(horizon Head, scanEnd iterator.Key) (ind
 	return indexes, unknownCount
 }
 
-// removeDistantCluster shortens indexes if it has far more sources than the page has rows, and the excess has bounds after
-// likelyEnd. A loose horizon can end among hundreds of sources that share a coarse bound, for many pages in a row.
+// removeDistantCluster shortens indexes if it has far more sources than the page has rows, and a third of them have bounds
+// after likelyEnd. A loose horizon can end among hundreds of sources that share a coarse bound, for many pages in a row.
 func (m *timeMerge) removeDistantCluster(indexes []int, likelyEnd iterator.Key) []int {
 	maxCount := max(4*m.pageSize, minFrontierSourceCount)
 	if len(indexes) <= maxCount {
@@ -112,10 +112,11 @@ func (m *timeMerge) removeDistantCluster(indexes []int, likelyEnd iterator.Key) 
 		keys[rank] = m.heads[index].Key
 	}
 	slices.SortFunc(keys, iterator.Key.Compare)
-	return slices.DeleteFunc(indexes, func(index int) bool {
-		key := m.heads[index].Key
-		return key.Compare(keys[maxCount]) >= 0 && key.Compare(likelyEnd) > 0
-	})
+	isDistant := func(key iterator.Key) bool { return key.Compare(keys[maxCount]) >= 0 && key.Compare(likelyEnd) > 0 }
+	if !isDistant(keys[len(keys)*2/3]) { // To spare a few requests is not worth a second round trip.
+		return indexes
+	}
+	return slices.DeleteFunc(indexes, func(index int) bool { return isDistant(m.heads[index].Key) })
 }
 
 // requestAtFrontier asks the source at index, one of sourceCount, for the rows that hold matchCount matches.

@@ -19,7 +19,7 @@ const (
 	siteSpareShare = 0.2
 	// In a scan without a horizon, a site reads for scanShareFactor times its share of the page and spareScanMatches more, within
 	// its share of scanRowsPerPage.
-	scanShareFactor, spareScanMatches, scanRowsPerPage = 3, 5, MaxScannedRows / 2
+	scanShareFactor, spareScanMatches, scanRowsPerPage = 6, 10, MaxScannedRows
 	// Once a forecast has failed, a further round trip to a site costs more than unused rows there. siteSearchGrowth replaces
 	// searchGrowth, and missedRowFactor multiplies the demands of filtered sources.
 	siteSearchGrowth, missedRowFactor = 3, 2

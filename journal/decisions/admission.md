@@ -19,7 +19,7 @@ A gate (`internal/service/admission`) stands between authentication and the hand
 - **Refusals need a long queue that has lasted.** Up to 64 clients wait and are never refused. While the gate sheds, its queue holds 25 ms of
   work, and the oldest waiter is the one refused, so an admitted page has hardly waited.
 
-[Performance](format-6-figures.md#overload) has the results of 8c3b6679, and of 19c98726 for TLS with HTTP/1.1.
+[A separate entry](format-6-figures.md#overload) has the results of 8c3b6679, and of 19c98726 for TLS with HTTP/1.1.
 
 ## Options tried
 

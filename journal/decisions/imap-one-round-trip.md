@@ -5,7 +5,7 @@
 A next page by person took three round trips on Dovecot: the search, the header fields that decide it, and the bodies. A page of 500 mailboxes in `newest` logged in to
 every one. A scan for a word ran at 13 MB/s a core on plain mail, since lines of equal length give a text other readings, and each such message built a lattice.
 
-[The manual](format-6-figures.md#dovecot) has the times, from three alternating runs of `ee9c3372` and `e194fe7c` on an idle host. The figures on this page
+[A separate entry](format-6-figures.md#dovecot) has the times, from three alternating runs of `ee9c3372` and `e194fe7c` on an idle host. The figures on this page
 are counts, or CPU on a shared host.
 
 ## One round trip

@@ -12,7 +12,7 @@ sources, and in exports.
 ## Method
 
 `BenchmarkPageCPU` runs the floor and any number of node builds at the same time, on one core each, over the same 60 simulated sources.
-[Performance](format-6-figures.md#cpu-time-and-memory-of-a-page) has the command. The floor's requests are fixed: 5, 43, 60 and 25 for the four kinds.
+[A separate entry](format-6-figures.md#cpu-time-and-memory-of-a-page) has the command. The floor's requests are fixed: 5, 43, 60 and 25 for the four kinds.
 A node's scan sends 38. Its target of 30 ms was 2.1 floors on the machine where it was set.
 
 "Quiet" means a virtual machine with 32 AMD EPYC cores that ran nothing else. "Loaded" means one with a load average of 40 to 190, on which

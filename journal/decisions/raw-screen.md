@@ -8,7 +8,7 @@ A scan for a rare word extracted every message and then rejected 499 of 500. [Th
 The roofline for such a message is about 10 µs, or 380 MB/s: 3 to 4 µs in `read`, two passes of a vector search, the header lines, and a cursor and an id for each
 message. Dovecot itself needs 23 to 45 µs for `BODY.PEEK[]`, depending on the load of the host, so three connections supply 250 to 490 MB/s.
 
-Figures without a source in [the manual](format-6-figures.md#a-word-in-mail) are CPU time of the connector on a loaded machine, where they vary by about 15%.
+Figures without a source in [a separate entry](format-6-figures.md#a-word-in-mail) are CPU time of the connector on a loaded machine, where they vary by about 15%.
 
 ## Options
 
@@ -60,7 +60,7 @@ Review found a fifth: a boundary with a colon is a valid header field. The final
 
 ## What stands in the way
 
-Through a gateway the target is missed: plain mail ran at 105 to 123 MB for each CPU second in [the manual's runs](format-6-figures.md#a-word-in-mail), at `e63a7e23`. Those count each message once,
+Through a gateway the target is missed: plain mail ran at 105 to 123 MB for each CPU second in [the published runs](format-6-figures.md#a-word-in-mail), at `e63a7e23`. Those count each message once,
 although the pages of a walk overlap, and their host was slow: it took 1.7 times as long as an earlier one for the same PDF benchmark. A gateway that scanned 20,000 messages for an absent word gave 153 on the loaded machine.
 In its profile, reading the responses takes 42%, the screen 23%, and the engine 2%.
 

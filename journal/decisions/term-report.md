@@ -22,7 +22,7 @@ report bounds only the work that an interruption loses.
 | The checkpoint holds only a hash of the terms | An edit of the people file would change a report at its next resume. |
 
 ## What each change gained
-The terms are 500 words, phrases, proximities and prefixes. These figures are single runs on a shared machine with a load average of about 30. [Performance](format-6-figures.md#a-matter) has those of a quiet one.
+The terms are 500 words, phrases, proximities and prefixes. These figures are single runs on a shared machine with a load average of about 30. [A separate entry](format-6-figures.md#a-matter) has those of a quiet one.
 
 | Source | One term | Change | 500 terms |
 | --- | --- | --- | --- |

@@ -157,6 +157,31 @@ The second table left four questions that one machine cannot answer, since its l
 3. Does goodput hold under overload?
 4. Is the p99 on the equal sources a regression or the noise of the hosts? Both builds run at the same time on the same machines, so that they share the noise.
 
+## A quarter of the fleet
+
+`d1982488` ran on 50 nodes and 250 sources at five sites, on machines like those above, once for each case. This time the nodes' profiles of slow pages, the gateways' metrics and the kernels' TCP counters were kept.
+
+- **The equal sources have no regression.** With both builds at the same time on the same machines, the p50 and p99 were 320 and 503 ms, and 321 and 504 for d9fd47e2. Those hosts withheld 26% of the CPU time.
+- **At 200 pages/s the slowest 1% was slow start.** Every retransmission was a needless probe, no slow page had waited for a dial or a queue, and 96% had sent one site request. They took exactly two round trips of a site whose reply was far
+  larger than that link's mean, and one source with rows of 10 KB caused 46% of them. Switching `tcp_slow_start_after_idle` off changed nothing, at 554 ms against 560, because no connection ever grew its window.
+- **At 780 pages/s one source took its site down.** It sends 1.6 MB for every request, and used only 0.6 of its 2 cores, so the simulator was not the limit. Its gateway refused 19% of the site requests, and nodes repeated them, so the site's small sources took 2 to 3 s.
+- **Direct scans under loss waited in the owner's queue,** not for the network. [The scheduler](scheduler.md#slow-connections-on-a-fast-link) took slow connections for a slow link.
+
+The next table follows the p99 of the interleave through the changes that these runs led to. Each cell is one run, on another set of hosts for each column.
+
+| Case | `d1982488` | `69f7df03`: stripes sized by source, shedding by rank | `9fe775d3`: a bound on a source with large replies | `645bfcee`: parity on the gateway's evidence, a steadier throttle |
+| --- | --- | --- | --- | --- |
+| a quarter, 200 pages/s | 560 | 368 | | |
+| a quarter, 780 pages/s | 10,600 | 764 | | |
+| a quarter, 0.3% loss | 874 | 647 | | |
+| full size, 790 pages/s | | | 432 | |
+| full size, 0.3% loss | | | 761 | 706 |
+| full size, 1,570 pages/s, 65 nodes killed | | | U, with 21% refused | 700, with none refused |
+| full size, pages/s served of 4,000 to 9,900 offered | | | 1,190 to 2,580 | 1,600 to 3,800 |
+
+With `9fe775d3` the overloaded gateway was at its `memory_limit` of 512 MiB, with 7,400 descriptors, and 63 pages named its healthy source with `invalid_response`. That did not recur once an HTTP/2 connection with unread input was no longer taken for dead.
+Memory looked like the whole limit, which was a wrong guess. With 2 GiB, `645bfcee` served about as many pages, 2,400 to 4,000 a second, but 2,441 had no answer in 12 s, against 9. The small memory had been bounding the queue of that source.
+
 ## One machine
 
 The manual's table of simulated sources is `5d8bb48a` against d9fd47e2, on an idle host with 32 cores. Three workloads at a time had 8 cores each, with 3 s of warm-up and 5 s of measurement. `first-page` and `newest` had 100

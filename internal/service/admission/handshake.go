@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// handshakeRate is the TLS handshakes a second and core of one address while requests wait. With RSA they take about a quarter of the CPU.
+	// handshakeRate is the TLS handshakes a second and core of one address while requests wait. With RSA they take up to half of the CPU.
 	handshakeRate, handshakeBurst = 150, 32
 	// While the gate sheds, further connections would only bring more refusals, so a handshake counts as shedHandshakeWeight.
 	shedHandshakeWeight = 5

@@ -28,8 +28,8 @@ var ErrCostlySource = fmt.Errorf("a source of the request is costly: %w", ErrOve
 // SourceLoad is the CPU time that one class of the streams of one source takes at a gateway. The mutex of the Gate guards it.
 type SourceLoad struct {
 	SourceName string
-	// CountBacklog returns the number of requests for the source that wait for memory or to be parsed, which causes no lag. It may be nil.
-	CountBacklog func() int
+	// CountBacklog returns how many of activeCount streams wait outside the run queue, where they cause no lag. It may be nil.
+	CountBacklog func(activeCount int) int
 	account
 	// activeCount counts the streams that were admitted and have not ended.
 	activeCount int
@@ -37,7 +37,7 @@ type SourceLoad struct {
 
 // isBacklogged leaves a few clients unrefused, as the queue does.
 func (l *SourceLoad) isBacklogged() bool {
-	return l.activeCount > minShedCount && l.CountBacklog != nil && l.CountBacklog() > l.activeCount/4
+	return l.activeCount > minShedCount && l.CountBacklog != nil && l.CountBacklog(l.activeCount) > l.activeCount/4
 }
 
 // DrawRank returns the positive rank of an admitted page of callerID. It is uniform up to the caller's usage in microseconds, so the

@@ -91,7 +91,7 @@ func TestRanksOfALightCallerAreBelowMostOfAHeavyOne(t *testing.T) {
 func TestSourceWhoseRepliesWaitForAProcessorIsRefusedAlone(t *testing.T) {
 	runSimulation(t, func(t *testing.T, n *simulatedNode) {
 		backlog := minShedCount
-		large, small := &SourceLoad{CountBacklog: func() int { return backlog }}, &SourceLoad{CountBacklog: func() int { return 0 }}
+		large, small := &SourceLoad{CountBacklog: func(int) int { return backlog }}, &SourceLoad{CountBacklog: func(int) int { return 0 }}
 		admit := func(rank uint64, loads ...*SourceLoad) error {
 			return n.gate.AdmitSiteRequest(t.Context(), rank, loads)
 		}

@@ -15,8 +15,11 @@ func (u *upstream) selectLoad(class scheduler.Class) *admission.SourceLoad {
 	return &u.bulkLoad
 }
 
-// countBacklog is admission.SourceLoad.CountBacklog.
-func (u *upstream) countBacklog() int {
+// countBacklog is admission.SourceLoad.CountBacklog. It counts the streams that wait for memory or to be parsed, or at a large source.
+func (u *upstream) countBacklog(activeCount int) int {
+	if u.meanStreamBytes.Load() >= largeStreamBytes && activeCount > maxLargeStreamCount {
+		return activeCount
+	}
 	count := int(u.leaseWaiterCount.Load())
 	if counter, hasBacklog := source.As[source.BacklogCounter](u.connector); hasBacklog {
 		count += counter.CountWaitingReplies()

@@ -16,6 +16,8 @@ const (
 	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
 	// A source is large if the streams of its pages hold largeStreamBytes on average. The mean follows a change over streamSmoothingCount streams.
 	largeStreamBytes, streamSmoothingCount = 512 << 10, 8
+	// More streams of a large source than maxLargeStreamCount would only wait for each other, at the source or on its connections.
+	maxLargeStreamCount = 96
 )
 
 // leaseEstimate is the memory of a site request without and for its first rows.

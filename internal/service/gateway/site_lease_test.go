@@ -31,4 +31,7 @@ func TestRequestForASourceWithLargeRepliesLeasesThemUnderItsOwnAccount(t *testin
 	learned := newReply("small", "large").estimateLease()
 	assert.Equal(t, "large", learned.largeSource.name)
 	assert.InEpsilon(t, replyBytes, learned.rowBytes, 0.02)
+	assert.Zero(t, learned.largeSource.countBacklog(maxLargeStreamCount))
+	assert.Greater(t, learned.largeSource.countBacklog(maxLargeStreamCount+1), maxLargeStreamCount)
+	assert.Zero(t, current.upstreamByName["small"].countBacklog(maxLargeStreamCount+1))
 }

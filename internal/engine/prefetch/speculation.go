@@ -23,7 +23,7 @@ const (
 	exportPageBytes = 2 << 20
 	// exportRepliesPerSource is what an export holds of each source: the next reply, and the undelivered part of the one that the merge is
 	// consuming. That is 1.5 on average; without the margin, streams pause at each peak (journal/decisions/export-memory.md).
-	exportRepliesPerSource = 1.75
+	exportRepliesPerSource = 1.6
 	// maxExportPagesAhead bounds the replies of one source that an export asks for beyond the demands of the merge.
 	maxExportPagesAhead = 64
 	// consumptionDecay is the weight that the consumption up to the previous checkpoint keeps.

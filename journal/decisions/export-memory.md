@@ -69,4 +69,34 @@ none of the eight is refused.
 | a budget of 1.5 | 262,000; 225,000; 208,000 | 310,000; 323,000 |
 
 The budget of 1.5 helps one export, but with three it raised the p99 of the wait for a checkpoint from 170 and 183 ms to 246 and 294, and was no faster in two runs of three. It was not kept.
-So the rate is the exports' 20% of `memory_limit` over the round trip, and the cause of the 15% is still unknown.
+So the rate is the exports' 20% of `memory_limit` over the round trip.
+
+On a simulated clock the same exports deliver 330,000 rows/s, and the slowest source never pauses. On real processes it paused for about 100 ms after half of its replies. These are three runs of 10 s
+on an idle host with 32 cores, five settings side by side.
+
+| Setting | Three exports, rows/s |
+| --- | --- |
+| a budget of 1.75 | 239,000; 242,400; 239,600 |
+| that, pausing at 80% of a reply | 236,200; 239,000; 239,000 |
+| a budget of 1.65, pausing at 80% | 297,200; 289,200; 288,000 |
+| a budget of 1.65, without the weighting by consumption | 299,000; 293,800; 298,800 |
+| **a budget of 1.6** | **300,200; 298,400; 299,600** |
+
+Replies that are 9% larger gain 25%, so the pauses must become rarer too. Why is not known: one of 15 runs of the earlier code also had 273,400. The budget of 1.6 is near the point at which the lease
+refuses streams, as the runs with 1.5 show.
+
+## Sources with small pages
+
+An export asked a source for at most four replies beyond the demands of the merge, which a time order renews only when one has run out. A source with pages of 20 rows then delivered 80 rows
+in a round trip, although its memory held more. The bound is now 64 replies. These are three runs on the idle host, over 60 sources of the preset `random`.
+
+| Order | Seeds | Before, rows/s | After |
+| --- | --- | --- | --- |
+| `interleave` | 1 | 7,600 to 7,800 | 26,200 to 28,200 |
+| `newest` | 1 and 509 | 9,200 to 9,800 | 16,000 to 21,600 |
+
+On a simulated clock, `newest` gained 1.7 to 2.3 times on five of twelve seeds and nothing on the others, for 3% more requests. Two things bound the rest:
+
+- **A dense source without ranges** delivers one reply in each round trip. It was the slowest on five of those seeds, at 1,500 to 16,000 rows/s, and no reader can send its requests sooner.
+- **The lease** is 8 MiB and twice what the export delivers in a second, so a slow export stays small. With 32 MiB, those five seeds gained another 1.4 to 1.8 times. That was not kept, since a client that stops
+  reading would hold four times the memory.

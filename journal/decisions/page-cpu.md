@@ -95,11 +95,20 @@ No function of the product has 2%. A walk along five contexts that had been idle
 about 100 small objects of a request is cold when its reply arrives. Those belong to the iterator, the scheduler, the HTTP client and the stream in
 similar parts. Reaching 1.9 floors would take more than half of all time outside the kernel, and so one flat structure for a source across those layers.
 
-A resume among 1,000 sources still allocates 1.1 KB for each source that it does not read: the plan (312 bytes), two states (176 each) and the merge's input (128).
-With sources in memory, `BenchmarkResumeOfManySources` takes 1.7 ms against 0.6 with 100 sources, loaded. Sparse forms of those arrays would change
-the merge and the token codec throughout.
-
 A scan spends 29% on parsing, 27% on matching and 9% in the kernel. It reads half as many rows again as the floor, so that it ends in one round trip.
+
+## Unread sources
+
+A resume among 1,000 sources allocated 1.1 KB for each source that it does not read, and 2 KB in a time order. The previous token now shares the plan's sources instead of copying them,
+the row list reuses one array, the horizon keeps only the rows that can reach it, and a state has less padding. These are three runs of `BenchmarkResumeOfManySources` with 1,000 sources in memory, quiet.
+
+| Order | Before, KB | After | Before, ms | After |
+| --- | --- | --- | --- | --- |
+| `interleave` | 1,107 | 1,052 | 1.06; 1.11; 0.94 | 1.11; 1.07; 1.04 |
+| `newest` | 2,480 | 1,696 | 2.85; 3.12; 2.99 | 3.21; 2.72; 2.62 |
+
+With 100 sources they allocate 198 and 596 KB. So the times did not separate, and about 1 KB remains: the plan (312 bytes), two states and the merge's input. Sparse forms of those arrays would change
+the merge and the token codec throughout, and the bounds of all sources would still be decoded once and encoded twice for each page of a time order.
 
 ## Exports
 
@@ -115,4 +124,5 @@ showed four causes. These are rows/s, loaded, in one run each; each row includes
 | A source is asked for up to four replies that fit its part. | 137,000 | 102,000 |
 
 Weighting by consumption first cost the equal sources 9% (264,000 to 240,000), because a checkpoint falls anywhere in a round of turns. Differences below 30% are now
-ignored, and they deliver 252,000 to 257,000. `three-exports` is unchanged. Over the `random` federation, `newest` stays at 11,000 rows/s, behind a dense source with replies of 20 rows.
+ignored, and they deliver 252,000 to 257,000. `three-exports` is unchanged. Over the `random` federation, `newest` stayed at 11,000 rows/s, behind a dense source with replies of 20 rows.
+[The memory of exports](export-memory.md#sources-with-small-pages) has the later work on both.

@@ -99,3 +99,4 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [web-ledger](web-ledger.md) | The web page's ledger |
 | [web-page](web-page.md) | The web page |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes on 200 nodes |
+| [word-queries-on-opensearch](word-queries-on-opensearch.md) | The cost of a word on OpenSearch |

@@ -50,6 +50,23 @@ mailbox has a row if the query names it or reads `unsearchable`, or if the direc
 A passing refusal of a synchronized or a shared mailbox cannot be told from a permanent one, and is covered only by that notice.
 
 ## A closed index of OpenSearch
-A closed index under a pattern still refuses its source, and the failure names it. A row that stands for it, as for a mailbox, was weighed on paper and not built. The documents of all indexes share one order, so
-an index has no position of its own, and the row could only come at one end of the walk. An index that closes after that end would lose its documents with no sign, unless each position held the set of closed
-indexes and the page was refused on a change. That is today's refusal again. Excluding the index in `index` searches the others, and the scope of each manifest then states the exclusion.
+One closed index under a pattern or an alias refused its whole source. The documents of all indexes share one order, so an index has no position of its own, and a row for it can only come at one end of the
+walk. That had been the reason not to build one: an index that closes after that end would lose its documents with no sign.
+
+| option | outcome |
+| --- | --- |
+| Search the open indexes by their names | Not built. It would drop the filter of an alias, and an account may have the permission only for the alias. |
+| Exclude the index, as in `cases-*,-cases-2019` | On OpenSearch 3.5 an exclusion applies only to the expansion of a wildcard. After a plain alias it is an unknown index. It is used for a read block, which `ignore_unavailable` does not cover. |
+| **`ignore_unavailable`, only while the mappings show a closed index** | Chosen. Without a known closed index the search is strict, as before. |
+
+That parameter would also hide a second index that closes later. So each such search must reach the expected number of shards, and the check of the UUIDs follows it even without a condition, in the same round trip.
+The mappings show a closed index by the setting `verified_before_close`, which needs no further request or permission. An index that is closed without that setting still refuses the source.
+
+One row, `(unread)`, names all those indexes. A row for each would put a thousand rows before every search of a cluster that closes its old indexes. It has no time and no searched field.
+
+The set is part of the stream format, so a walk during which it changes is refused until the change is undone or the source is restarted. A token with a catalog and a frontier has no space for that format, and a walk from a
+start time does not pass the row. Every page that is read beside an unreadable index therefore also lists the source as unverified.
+
+An alias without a wildcard still refuses its source if one of its indexes has a read block. An unassigned shard stays a failure, since it is an outage.
+
+The test of this found that a canceled request counted as the cluster's refusal of `_msearch`. The next page then took two round trips, and every later one did if the cancellation met the detection.

@@ -90,5 +90,18 @@ a tag splits one of its words. That is one run on the same busy machine.
 A browser decodes `Z&#252rich` and `wire&nbsptransfer`, and the reader did not. They are now a possible reading, since a URL can have the same characters. PostgreSQL sends every row that has one.
 OpenSearch indexes the reference and the rest of the word as one term, such as `252rich`, so the query has one more expression for the terms that start with a reference to a letter of its words.
 
-One expression for all words would have selected each document with `200mg`. For the same reason a reference to an ASCII character, and `&quot`, `&amp`, `&lt` and `&gt`, are not decoded
-directly before a letter: `100k` and `quota` are ordinary terms.
+One expression for all words would have selected each document with `200mg`. At first a reference to an ASCII character, and names such as `&quot`, were therefore not decoded directly before a letter, since `100k`
+and `quota` are ordinary terms. That missed `&quotpayoff`. They are decoded now, and the query tells them from ordinary terms by what follows:
+
+| Reference | The term that the query accepts |
+| --- | --- |
+| One that ends a word, such as `&quot` or `&#39` | The name or the number, and at least two letters of the word. With one letter, `note` would select its document for every word that starts with e. |
+| `&lt`, `&gt`, `&shy` | The name as an optional prefix of each fragment. With `lt` in the first group, a list of 199 words selected 15 of 1,000 generated rows, and now selects 3. |
+| A letter of the word | Its code, followed by a letter of the word. |
+
+Three cases are still not decoded: a numeric reference to a letter from U+0E00 on that is neither Latin nor Greek, and one to a rare format character, directly before a word character; and any reference directly before a decimal separator and a digit.
+
+## Markers at the start of a line
+
+`h2.` and `bq.` broke a phrase across two lines of a ticket, and counted as words under `NOT`. They are removed from the displayed text. The other markers of Textile, such as `p.`, and the language of a fenced block of code
+can be plain text, so a phrase may only pass over them. The test for markup in a JSON string now also looks at the start of each line. That did not measurably change the 0.25 µs of a plain row.

@@ -179,11 +179,72 @@ With 240 sources a client of the other product reads one or two pages in a round
   The driver's pipeline mode serves one goroutine, so the connector frames the messages itself. The run on the idle machine was cut off after 90 s, before its report.
   It had pipelined nothing, because the pool compared its requests with its fastest dial, which preceded the links' delay. On a shared machine (load average 60 to 70), with 5,000 rows a source
   and 100 clients, three rounds had medians of 1,497 to 1,533 ms and 61 to 62 pages/s in that state, and 516 to 538 ms and 168 to 175 pages/s once the last dial counted. There is no run on an idle machine.
-  The server took 136 to 148 ms of CPU a page in both states, against about 32 in the earlier series. That is now the limit, and its cause was not isolated.
+  The server took 136 to 148 ms of CPU a page in both states, against about 32 in the earlier series. Its cause is [below](#postgresql).
 
 ## What stands in the way
 
-- **A word costs OpenSearch 19 ms a request.** Timed alone on a shared machine, its 13 expressions took 2 to 9 ms each and 30 ms together, against 3.5 ms for no condition, so no single one can be
+- **A word cost OpenSearch 19 ms a request,** which was [later reduced](word-queries-on-opensearch.md). Timed alone on a shared machine, its 13 expressions took 2 to 9 ms each and 30 ms together, against 3.5 ms for no condition, so no single one can be
   dropped to much effect. Filtering a common word in the node reached the other product's rate, but as scans, of which the node refused half; a repetition on a shared machine showed `overloaded`.
   A choice between the two must be recorded in the token, because it changes the stream.
 - **Uneven sources** need 33 ms a page in all for a ratio of 3, and the sources alone take 25. On a shard of 66,000 rows, no other form of the sort or the bounds was reliably cheaper.
+
+# After the cheaper word and the fingerprint
+
+## OpenSearch
+
+92683a82 on 32 idle cores, with `scripts/compare -products 'cross_cluster_search|fedsearch_opensearch' -clients 300 -duration 4s -rounds 3`, and new servers for each case. No page failed or had a wrong row.
+
+| Case | Product | KB a page | p99, ms | pages/s | CPU ms a page: sources, product | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| equal | cross-cluster search | 2,126 | 1,338 / 1,237 / 1,368 | 280 / 301 / 286 | 58 to 61, 14 to 20 | |
+| | fedsearch | 174 | 674 / 953 / 680 | 482 / 431 / 477 | 31 to 32, 15 to 16 | 1.72 / 1.43 / 1.67 |
+| a word | cross-cluster search | 2,142 | 1,881 / 1,992 / 2,022 | 242 / 226 / 229 | 96 to 100, 13 | |
+| | fedsearch | 207 | 4,361 / 4,452 / 4,267 | 92 / 94 / 96 | 257 to 263, 27 to 30 | 0.38 / 0.42 / 0.42 |
+| uneven | cross-cluster search | 2,127 | 1,496 / 1,483 / 1,334 | 250 / 270 / 269 | 61 to 63, 20 to 22 | |
+| | fedsearch | 111 | 563 / 599 / 679 | 699 / 686 / 641 | 25, 10 to 11 | 2.79 / 2.54 / 2.39 |
+
+Only the word's request has changed. The higher ratio on uneven sources comes from the other product's slower run. An earlier run of the word, on a host with other load, gave 74 and 76 pages/s against 192 and 167. In its first
+round, whose figures were not kept, the node refused pages as `overloaded`.
+
+Other forms of the request were timed again for the equal and the uneven case. This is the CPU time of OpenSearch for 7 rows of a shard of 70,000, in the last three of four passes of 800 requests, on a loaded machine:
+
+| Request | ms |
+| --- | --- |
+| as now | 1.99 / 1.70 / 1.90 |
+| `match_all` outside a `bool` | 1.75 / 1.71 / 1.68 |
+| without `docvalue_fields` | 1.62 / 1.56 / 1.74 |
+| a plain sort | 1.43 / 1.71 / 1.66 |
+| with a lower bound | 1.74 / 1.76 / 1.52 |
+| with two bounds an hour apart | 1.55 / 1.55 / 1.49 |
+| one sort key and a bare range, without a cursor | 1.41 / 1.04 / 1.20 |
+| `match_none` | 0.55 / 0.56 / 0.54 |
+
+None was adopted. A ratio of 3 needs a page of 27 to 33 ms in all, and the sources alone take 25. Only the sort by one key saves enough to matter, about a third. It leaves equal times unordered, so
+each reply would have to drop its last run of ties, and a long run would take a second round trip. The forms without `docvalue_fields` or `mode` give wrong times for custom formats and arrays.
+
+## PostgreSQL
+
+The suspects for the 140 ms were JIT compilation and regular expressions, but JIT is off and the query has no condition. The cause was the check that the table is unchanged. It planned and ran the whole description of the columns,
+with a recursive query of their types, after every page. `BenchmarkSmallPage` gives the server's CPU time for 3 rows, on a loaded machine:
+
+| Check | µs a request |
+| --- | --- |
+| The whole description | 2,510 |
+| **A fingerprint of each column, with its collation and the database** | 1,180 to 1,270 |
+| The same without the versions of the collations | 1,010 to 1,040 |
+| None | 830 |
+
+The cheaper fingerprint would miss a new version of the collation of a text id, which reorders the stream. A prepared statement would save the planning, but does not survive a pooler in transaction mode.
+
+75e3c777 and the fingerprint ran alternately on 32 cores, with `scripts/compare -products fedsearch_postgres -cases equal -clients 100,300 -duration 4s`. Both pipeline their requests. The host had other load during the first pair of runs, and
+some during the second.
+
+| Build | Clients | Median, ms | p99, ms | pages/s | Server's CPU, ms a page |
+| --- | --- | --- | --- | --- | --- |
+| 75e3c777 | 100 | 594 / 569 / 484 | 1,050 / 892 / 908 | 149 / 156 / 182 | 142 / 144 / 124 |
+| | 300 | 2,555 / 1,808 / 1,334 | 4,812 / failed / 2,583 | 98 / 156 / 190 | 162 / - / 122 |
+| fingerprint | 100 | 602 / 323 / 315 | 1,107 / 370 / 335 | 147 / 284 / 293 | 82 / 62 / 60 |
+| | 300 | 1,659 / 843 / 771 | failed / 1,440 / 1,459 | 140 / 316 / 339 | - / 60 / 58 |
+
+In the two failed runs the node refused 486 of 1,220 and 347 of 1,050 pages as `overloaded`. In the last two runs of the fingerprint, 99% of the pages of 100 clients took one round trip. Without pipelining, the median had been 761 to 767 ms.
+The server still takes twice its earlier 32 ms. The check is a third of that time.

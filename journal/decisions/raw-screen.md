@@ -64,6 +64,8 @@ Through a gateway the target is missed: plain mail ran at 105 to 123 MB for each
 although the pages of a walk overlap, and their host was slow: it took 1.7 times as long as an earlier one for the same PDF benchmark. A gateway that scanned 20,000 messages for an absent word gave 153 on the loaded machine.
 In its profile, reading the responses takes 42%, the screen 23%, and the engine 2%.
 
+A later profile of the connector alone, at 159 MB for each CPU second on a loaded machine, was as flat. Its largest avoidable cost, the allocation of the lists of a response, was 4%, and was left.
+
 In the corpus, about 87% of the messages and 70% of the bytes are rejected raw. The rest takes over half of the CPU: HTML with hazards, double-byte charsets and attachments. That profile is flat again.
 A page of 25,000 such messages in 0.5 s on four cores needs about 80 MB/s a core. A message with an image always takes the extraction, since its row needs the reason why it is unread.
 

@@ -158,3 +158,37 @@ With seed 9104, `live.yaml` recorded 17,144 resumes and 764,610 rows without a v
   owner then frees the permits of requests that are still at the source, and a successor takes the closed link for a dead owner. Holding such a permit for a second, and
   asking the owner once more, passed 4 runs. A unit test that closes the links still failed at times, so that change was not kept.
 - One run without a rotation had 5 in flight, 555 ms after a fault of a node had ended. The checker allows that for 500 ms. The cause was not found.
+
+## The check of format 6
+
+The checks above use simulated sources, whose cursors and ids are regular. This one added real servers and irregular data. Its expectations
+come from the requirements and the manual. The further checks were scripts that drive the binary over HTTP, and they are not in the repository. Each fault
+that they found has a Go test beside its fix.
+
+### What it found on 75e3c777
+
+| fault | how often | fix and test |
+| --- | --- | --- |
+| In an IMAP folder with gaps in its UIDs, a cursor listed upcoming UIDs below its own. That token then failed with `source_reconfigured` for ever. | in 9 of 912 walks of unchanging mailboxes, or in their counts | 4804e201, `TestEveryCursorOfAPageDecodes` |
+| A range kept the cursor of a following reply when its end changed, and sent it with the new filter. A healthy source answered 400, which could refuse the page. | in 2 of about 2,300 seeds of the random tests behind a gateway; in 44 of 1,523 walks with replies of 4 to 20 rows and long ties | 4de3cb13, `TestResumeSendsACursorOnlyInTheRangeThatIssuedIt` |
+| The anchor of an unordered source was deleted, and an edit moved its neighbors to the head. All consumed rows came again without the mark. | in 3 of 1,624 walks with edits that move rows | dd5b399c, in `moved_rows_test.go` |
+
+`e2e/promises` passed with all three faults. The first needs a real mailbox from which mail was deleted. The second needs a source that binds each cursor to its
+filter, and ties longer than a reply. A script that drew only such sources showed it in its first minute.
+
+### Unordered sources
+
+`anchor_locate.go` was checked with sources of 6 to 300 rows and six kinds of cursor, directly and through a gateway. A change began within a few rows of the
+anchor. After `source_changed` the client retried, and then restarted the source. Every walk ended or was refused.
+
+| changes, on 75e3c777 | walks | lost an unchanged row | repeated one without the mark |
+| --- | --- | --- | --- |
+| insertions, deletions and edits in place, in up to four bursts | 7,326 | 0 | 0 |
+| the same, before 7% or 25% of all requests | 12,084 | 1 | 0 |
+| edits that move rows | 1,624 | 1 | 4 |
+| rows that move or shuffle without an edit | 1,824 | 55 | 34 |
+| groups of four rows that shuffle before 30% or all of the requests | 753 | 71 | 50 |
+
+The last three lines are the documented limit of an unverified source. In the traced losses after edits, a move and a deletion cancelled out, so the anchor kept its index
+and its successor. The loss in the second line had fixed pages, for which two opposite shifts within a page are a documented limit. It did not recur in nine runs of its seed, so
+that cause is not proven. The manual said that a source which shuffles always fails before a row repeats, and was corrected.

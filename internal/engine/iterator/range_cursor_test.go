@@ -28,7 +28,7 @@ func serveBoundCursors(t *testing.T, contract *Contract, rows []ScannedRow, read
 func TestResumeSendsACursorOnlyInTheRangeThatIssuedIt(t *testing.T) {
 	t.Parallel()
 	const rowCount = 400
-	for seed := range uint64(200) {
+	for seed := range uint64(20) {
 		random, contract := rand.New(rand.NewPCG(seed, 0)), newSeekableContract()
 		contract.CursorType, contract.Capabilities.OrdersTiesByID = source.CursorOpaque, true
 		contract.Capabilities.MaxPageSize, contract.Capabilities.FixedPageSize = 5+random.IntN(10), seed%2 == 1

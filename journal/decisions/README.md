@@ -79,6 +79,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [sequential-iterator](sequential-iterator.md) | The cursor reader and the sequential iterator |
 | [sign-in](sign-in.md) | Groups, signing keys and the sign-in of the command line |
 | [simulator](simulator.md) | Simulator |
+| [site-overload](site-overload.md) | Overload through gateways |
 | [site-reply](site-reply.md) | What a site's reply holds, and when it is sent |
 | [site-request](site-request.md) | A site is one request |
 | [slow-start](slow-start.md) | Slow start, and the connections of a large fleet |

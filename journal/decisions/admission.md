@@ -82,8 +82,34 @@ finds no free connection opens one, and its RSA handshake precedes the gate. Two
 | unbounded | 9% | 5% | 96% |
 | 150 a second and core from each address, while requests wait (kept) | 37% | 12% | 3% |
 
-On the idle machine the paced node served 16 to 27% and 9 to 10%, and lost 16 to 90% after a burst, so the collapse remains. The likely cause, which was not verified, is that
-thousands of waiting handshakes hold memory and delay their requests. The next attempt should stop accepting instead, without starving health checks.
+On the idle machine the paced node served 16 to 27% and 9 to 10%, and lost 16 to 90% after a burst, so the collapse remained. The guess that the memory of the waiting
+handshakes caused it was wrong. In a profile, the paced handshakes took 53% of the CPU time, and 365 of the connections that they had opened only held a delayed refusal. So the client never had a free
+connection, and dialed for every request.
+
+Now no refusal is delayed while a handshake waits, and a shedding node makes 30 handshakes a second and core for each address. On a shared machine, one run each:
+
+| Design | Handshakes, % of the CPU time | Served at 3 times |
+| --- | --- | --- |
+| before | 53 | 15% |
+| both changes, with each handshake's time reserved on arrival | 38 | 46% |
+| both, with the pace decided when a handshake's turn comes (kept) | 12 | 81% |
+
+These are two series of three runs on 12 idle cores, while other benchmarks used the remaining 20. The second has the gate that ignores [a single stall](site-overload.md#failures-that-overload-caused). Whether that or the
+machine made it worse was not separated.
+
+| Build | Served at 3 times, % | p99 over the floor | Served at 10 times, % | Refused after a burst, % |
+| --- | --- | --- | --- | --- |
+| `354091dd` before a rebase | 54; 84; 82 | 2.0; 1.5; 1.6 | 6; 5; 5 | 0; 0; 5.8 |
+| `e1adfaf4` | 57; 63; 54 | 1.9; 1.5; 1.8 | 7; 5; 5 | 0; 0; 0 |
+
+A second caller lost 0 to 9% at three times the peak, and 63 to 81% at ten times. **Ten times the peak still collapses,** and serves less than the 9 to 10% before. It is over 8,000 requests a second, so at 0.1 ms
+each the refusals alone take the core, and the client then dials again. Session resumption would not help, since the benchmark's client keeps no session. To stop accepting would save the handshakes' part only, and would hold
+health checks in the same backlog. Neither was built.
+
+## Health checks and clients
+
+The gate applies only to the routes that read sources, so a saturated node stays ready. With `8c3b6679`, two nodes behind the shipped HAProxy file got twice their capacity, and neither was marked down. The Kubernetes probes
+were not run under overload. The Go client adds up to a second of jitter to `Retry-After`, and repeats at most 5 refusals a second after the first 20.
 
 ## Connection pools
 

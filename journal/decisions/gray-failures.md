@@ -45,9 +45,20 @@ it includes the source's queue. An ejected peer moves to the end of each list of
 **Health polls.** Every node polled each source's owner every 5 s, which is 40,000 requests a second for 200 nodes and 1,000 sources. The interval now grows to keep 2,500.
 One poll for all sources of an owner would still be 8,000. This was not measured on a fleet.
 
+## Scans while a third of the nodes is paused
+
+Nine nodes read 30 equal sources for 30 walks of a word in 1 row of 500. Three nodes were paused for 6 s, and the clients used the other six. This is `e1adfaf4` in three runs on 12 idle cores, and no page was refused.
+
+| Sources are read | p99 of the first second of the pause, ms | Of the next second | Of the worst other second |
+| --- | --- | --- | --- |
+| directly, through their owners | 1,161; 1,121; 1,078 | 330; 601; 580 | 403; 352; 353 |
+| through five gateways | 398; 432; 410 | 450; 388; 478 | 477; 470; 567 |
+
+Both meet the target of 1,300 ms there. A node asks a gateway itself, so the pause of another node changes nothing. Emulated links have no congestion window, so the first row shows only the detection and the failover.
+
 ## What stands in the way
 
-- Scans still miss 1.3 s while a third of the nodes is paused, and nothing here changes that. [A cold connection takes four round trips](fleet-runs.md#failover-of-scans-a-second-design),
+- On real TCP, scans that are read directly missed 1.3 s while a third of the nodes was paused, at 1.95 s, and nothing here changes that. [A cold connection takes four round trips](fleet-runs.md#failover-of-scans-a-second-design),
   which is 1.2 s before the failover. Only a reply that is split over many connections avoids them, and the iterator decides the size of a reply.
 - A database pool whose connections are all dead and busy has none to ping and no room to dial, so its requests wait for their timeout.
 - A host name with several addresses counts as one host. A host that accepts logins and hangs on queries is not passed over.

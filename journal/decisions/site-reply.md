@@ -22,7 +22,7 @@ A trace of each page's demands and batches showed four causes.
 - **Frames are sent in blocks.** A frame waits up to 10 ms for the others, so most replies take one write. A block of up to 24 KiB is compressed with S2, and
   still fits in an initial congestion window. A larger one gets zstd, since its bytes cost round trips.
 - **The goal of a time order is the proven horizon,** unless the walk is a scan without a stored one.
-- **A scan without a horizon has a goal at every site,** of three times the site's share of the page. After a failed forecast, its demands grow faster than those for a direct source.
+- **A scan without a horizon has a goal at every site,** of six times the site's share of the page. After a failed forecast, its demands grow faster than those for a direct source.
 - **A page that crosses a WAN hedges at the site after 15 ms,** or later if it waits for a more distant site anyway.
 - **Counts and health probes are streams of the site request.** An explanation with counts of 1,000 sources sent each of 20 sites one request, and the node had
   242 sockets before and 243 after it. A count's checkpoint then has 20,000 characters. It cannot fit in a token, since it holds an exact count for each source.
@@ -65,6 +65,43 @@ In these runs nodes and gateways took 15 to 24 ms of CPU a page, including the t
 The same workload took 10 ms on a loaded machine, which suggests that waking idle threads is a large part. The lag probe therefore samples every 16 ms at low load, instead of every 4 ms.
 Neither that nor the 15 ms hedge has been measured, and the final version has not been timed against the earlier one.
 
+## A second attempt at scans and CPU time
+
+The counts are those of the same benchmark, for first pages and then next ones.
+
+| Change | Order | Second request, % | Source requests |
+| --- | --- | --- | --- |
+| none, with a goal of three times the site's share | interleave | 17, 4.2 | 234, 74 |
+| | newest | 31, 5.1 | 358, 109 |
+| **six times the share, and twice the rows** (`9cc982a5`) | interleave | 7, 4.2 | 277, 76 |
+| | newest | 13, 4.8 | 430, 110 |
+| a goal for the next pages of the interleave too | interleave | 17, 2.0 | 254, 162 |
+| a horizon of two pages | newest | 31, 4.8 | 362, 131 |
+
+The last two were dropped. Neither brings next pages under 1%, so neither would change their p99.
+
+The CPU time of nodes and gateways for a page, in ms, in three runs on 20 idle cores. Other benchmarks used the remaining 12, and those differed between the builds.
+
+| Build | `sites.yaml`, seed 101, with mostly idle gateways | `overload-sites.yaml` in a closed loop, with saturated ones |
+| --- | --- | --- |
+| `75e3c777` | 12.7; 12.4; 12.8 | 7.3; 6.5; 6.5 |
+| `e1adfaf4` | 13.6; 13.4; 14.0 | 6.8; 7.0; 7.6 |
+
+**The target of 3.7 ms is missed, and the later build is no cheaper.** It counts the sources of each site without a map, which had been 3.7% of a node's profile at 1,000 sources, and it has every other change between
+the two. These are the shares of two profiles at 150 sources and 200 pages/s, on a shared machine:
+
+| Gateway | % | Node | % |
+| --- | --- | --- | --- |
+| system calls | 19 | decoding and checking replies | 19 |
+| parsing the sources' replies | 11 | system calls | 12 |
+| compression | 10 | the merge | 10 |
+| waking and parking threads | 9 | opening the token | 6 |
+| a checkpoint for each match | 8 | the row list | 4 |
+| dividing the filter | 3 | sealing the token | 3 |
+
+A page of 50 rows reads 400 from the sources in 10 requests, and most of those rows are parsed, encoded, compressed and decoded again. That, and no single function, is the cost. The spare rows are what keeps a page to one round trip.
+Computing no checkpoint for a withheld match would save under 3% of a gateway, and was not built.
+
 ## Options that lost
 
 | Option | Why not |
@@ -80,6 +117,6 @@ Neither that nor the 15 ms hedge has been measured, and the final version has no
 
 - The next page of a scan still takes a second round trip 4 to 5% of the time, against a target of 1%. More than half of these pages search for words that come in clusters. Where a cluster ends,
   every site must read further, and only one of them can see that.
+- [Overload](site-overload.md) has an entry of its own.
 - The interleave asks for spare turns in case sources end, up to three times the page in a young walk. With many sites, none can tell that those are not needed.
-- A saturated gateway refuses requests as a node does, but nodes repeat them for up to 5 s. So the pages that are served then take seconds.
 - A gateway still has a goroutine for each stream, and decodes the filter for each distinct schema.

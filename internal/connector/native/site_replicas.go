@@ -174,9 +174,8 @@ func (c *siteClient) recordStreamEnd(current *replica, sourceName string, failur
 	if _, hadFailed := current.failedSources.LoadOrStore(sourceName, nil); !hadFailed {
 		current.failedSourceCount.Add(1)
 	}
-	return isUnreachable && slices.ContainsFunc(c.replicas, func(other *replica) bool {
-		return !other.hasFailedToRead(sourceName) && (!other.isUnresponsive() || other.getSilence() < firstLateDelay)
-	})
+	// An unresponsive replica counts too, since it may merely be late with its first replies.
+	return isUnreachable && slices.ContainsFunc(c.replicas, func(other *replica) bool { return !other.hasFailedToRead(sourceName) })
 }
 
 // probeAvoidedReplicas sends a copy of call to the replicas that rank behind selected, so that no page waits to learn of a recovery.

@@ -27,7 +27,7 @@ const (
 func (c *siteClient) selectAttemptReplica(call *siteCall) *replica {
 	last := call.lastReplica.Load()
 	selected := c.selectReplica(call.request, last)
-	if last != nil && selected.isUnresponsive() && !last.isUnresponsive() {
+	if last != nil && (selected.isUnresponsive() && !last.isUnresponsive() || selected.isFutileBeside(last, call.request)) {
 		selected = last
 	}
 	call.lastReplica.Store(selected)
@@ -72,7 +72,11 @@ func (c *siteClient) openAnyReply(ctx context.Context, call *siteCall, first *re
 			}
 			latest.markUnresponsive()
 			// After all others, the one that has failed gets a second request. A hedge of the scheduler would have changed lastReplica.
-			if next := cmp.Or(c.selectUnasked(call, asked), failed.replica); next != nil && call.lastReplica.CompareAndSwap(latest, next) {
+			next := cmp.Or(c.selectUnasked(call, asked), failed.replica)
+			if next == nil || next.isFutileBeside(latest, call.request) && time.Since(startTime) < firstLateDelay {
+				continue
+			}
+			if call.lastReplica.CompareAndSwap(latest, next) {
 				send(next)
 			}
 		case result := <-results:

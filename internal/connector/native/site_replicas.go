@@ -29,6 +29,8 @@ const (
 	probeInterval, requestsPerProbe = 500 * time.Millisecond, 8
 	// A replica counts as shedding load for this long after a refusal.
 	sheddingDuration = 5 * time.Second
+	// unresponsiveRank exceeds the rank of a replica that fails to reach only some sources of a request.
+	unresponsiveRank = 2 * (site.MaxStreamCount + 1)
 )
 
 // replica is one process of a site, or a balancer in front of several.
@@ -73,7 +75,6 @@ func (r *replica) rank(request *site.Request) (rank int) {
 	if r.score.IsEjected() {
 		rank++
 	}
-	const unresponsiveRank = 2 * (site.MaxStreamCount + 1)
 	if r.isUnresponsive() {
 		rank += unresponsiveRank
 	}
@@ -157,6 +158,12 @@ func (c *siteClient) recordReply(reply *siteReply) {
 func (r *replica) hasFailedToRead(sourceName string) bool {
 	_, hasFailed := r.failedSources.Load(sourceName)
 	return hasFailed
+}
+
+// isFutileBeside reports whether r has failed to reach every source of request, and other has not. Its prompt failure would replace the
+// late reply of other.
+func (r *replica) isFutileBeside(other *replica, request *site.Request) bool {
+	return r.rank(request) >= 2*unresponsiveRank && other.rank(request) < 2*unresponsiveRank
 }
 
 // recordStreamEnd records whether current has reached a source. It reports whether another replica should read the source now. After

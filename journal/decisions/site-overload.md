@@ -67,6 +67,8 @@ A window of requests in flight for each site was rejected without a run. Each of
 - **`internal_error`.** The one page that got it ran on `19c98726`, which lacked `ecb161ac`: a stripe that was cut before the others began returned an unclassified error. That is the likely cause, since the log is lost. A reading of
   every error between the site client and the handler found no other path. Nor did 9,800 pages under overload, with small memory limits, 0.5% loss, and replicas that were killed and frozen.
 - **`invalid_response` for a healthy source.** One gateway cut 65 streams of one source. Its reader of that HTTP/2 connection had probably stalled past the timeout of a PING. A connection with unread input no longer counts as dead.
+- **A source that one replica could reach was named.** The other replica was late with its first replies, and so counted as down. It is now asked anyway, and a late request goes to a replica that has failed to reach
+  its sources only after 2 s. With 12 copies of the test on three cores, 6 of 41 runs failed before, 1 of 62 with the first change, and none of 87 with both.
 - **Refusals at a sixth of the CPU.** One long sample of the probe filled a whole interval, and so counted as a standing lag. The rate now falls only after two in a row. That was not measured apart.
 
 ## What stands in the way

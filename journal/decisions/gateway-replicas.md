@@ -27,6 +27,7 @@ The code had three faults.
 
 Now only silence marks a replica: a reply is late, and the replica has answered no other request meanwhile. Each replica keeps the connections for its load after another has failed.
 A failure goes to the next replica without a budget. Probes are copies, whose rows are dropped as they arrive.
+[A later entry](slow-start.md#the-storm-of-connections) bounds the probes, and the failover of a request that an overloaded replica has refused.
 
 These runs of `workloads/site-replicas.yaml --timeline` alternated on a loaded machine. The floor is 300 ms.
 

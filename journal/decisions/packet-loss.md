@@ -7,6 +7,8 @@ source request. A run on real TCP then showed that a clean link has the same pro
 
 ## Decision
 
+This is the first design. [A later entry](slow-start.md) changes when and how a reply is divided, and [a section below](#a-full-link-and-a-quiet-node) when it gets parity.
+
 `transport/stripe` gets one reply on several HTTP/1.1 connections. The gateway executes the request once, and sends each connection one Reed-Solomon shard of each block.
 
 - **The shape follows the expected size.** A stripe has at most about 8 KB, which fits an initial window. Parity is added only under loss, and only within 2.3 times the estimated bytes.
@@ -60,11 +62,50 @@ With real nodes and gateways on emulated links, `workloads/site-replicas.yaml --
   A process now watches the share of all its replies that begin late, and then neither starts stripes nor dials for them. Neither run has been repeated since.
 - On 200 nodes, one slow site of 20 received about 3,000 new connections a second, and 1.4% of the pages were refused. Each link now has such a share too, which also stops the spare connections and delays the failovers between replicas. That run has not been repeated either.
 
+## A full link and a quiet node
+
+Parity made a nearly full link up to five times worse than whole replies, because only a collapse ended a trial. And one of 200 nodes sends a site too few requests to see 0.3% loss soon.
+
+- **A queue stops parity.** Each response states its time in the gateway, and the node subtracts that from the time to the header. If more than 20% of the recent headers are 7 ms above the least such time, the link has no parity.
+  Above 30% a lossy link gets whole replies. Random loss delays only a few headers.
+- **The gateway states a loss.** It sums the needed retransmissions of all its distant sockets, and marks its responses from about 0.08% on. A node then adds parity at once.
+
+These are three alternating runs of the benchmark of `scripts/compare-redundancy` on an idle machine with 32 cores, of 36 or 42 s each. Each cell has the range of the p99 over the floor.
+
+| Link | Whole | `75e3c777` | `645bfcee` |
+| --- | --- | --- | --- |
+| busy, clean | | 1.05 | 1.04 to 1.05 |
+| busy, 0.3% | 3.06 to 3.99 | 1.10 | 1.08 to 1.09 |
+| busy, 1% | | 1.12 to 1.14 | 1.11 to 1.33 |
+| busy, 0.3% in bursts of 3 packets | | 1.11 to 1.13 | 1.08 to 1.10 |
+| busy, 0.3% in outages of 5 ms | | 1.11 to 1.70 | 1.09 to 2.73 |
+| busy, 0.3%, 40 Mbit/s for a payload of 8 | 3.25 to 3.81 | 1.11 to 1.12 | 1.14 to 2.02 |
+| busy, 0.3%, 18 Mbit/s | 3.20 to 3.86 | 5.48 to 7.78 | 3.87 to 4.10 |
+| busy, 0.3%, 12 Mbit/s | 3.95 to 4.49 | 12.1 to 20.1 | 4.07 to 4.58 |
+| quiet, 0.3% | | 1.10 to 1.11 | 1.09 |
+| quiet, 0.3%, 1 to 6 KB | | 1.08 to 1.63 | 1.06 to 1.07 |
+
+At 0.3% the wire bytes are 1.9 times those of whole replies, against 1.7 before. A nearly full link is now about as fast as without stripes. That has a price: at 40 Mbit/s, 0.7 to 2.5% of the
+pages exceed 1.3 times the floor, against at most 0.1% before. At 18 Mbit/s the median rose from between 1.11 and 1.39 to between 1.45 and 1.60, while whole replies have 1.33 to 1.45.
+
+| Rule | p99 at 12 Mbit/s | At 18 | At 40 |
+| --- | --- | --- | --- |
+| No test of the queue | 14.8 to 30.9 | 6.8 to 7.3 | 1.10 to 1.11 |
+| No parity above 20% at 10 ms, but still divided (`d32871eb`) | 7.9 to 8.0 | 5.4 to 5.8 | 1.10 to 1.11 |
+| The same at 5 ms | 7.6 to 8.0 | 4.0 to 4.2 | 1.11 to 1.34 |
+| The same above 10% of 64 headers, at 10 ms | 7.4 to 8.2 | 3.9 to 6.1 | 1.11 to 1.62 |
+| At 10 ms, and whole above 40% (one run on a loaded machine) | 6.9 | 5.4 | |
+
+So the division alone doubled the p99 of the fullest link, although it adds only an eighth to the bytes.
+
+**The target is missed on real machines.** With 200 nodes and 20 sites at 0.3% loss, the p99 of the interleave was 761 ms before these two changes and 706 with them, or 2.3 times the floor. That of `newest` fell from 1,021 ms to 798.
+The sites sent 1.55 times the bytes of a clean run, so only some replies had parity. The hosts withheld 16% of the node machines' CPU time, which probably passed for a queue.
+
 ## Open
 
-- A lossy link that is nearly full gets far worse from each trial of stripes. The pause between trials grows from 5 s to 10 minutes, but nothing detects the lack of bandwidth beforehand.
+- A stall of a node or its host delays headers as a queue does, and stops parity. The kernel's receive timestamps would exclude some of that, and were not tried.
+- A proxy on the node's side of the WAN hides the path from the kernel, and the queue is then not tested. Such a link, if nearly full, still gets worse from each trial of parity.
 - After a lasting rise of the round trip, a link counts as slow and has no stripes, since the estimate rises by only 1 ms a second.
-- Each node learns for itself, and the replies before that are late. A quiet node takes about 50 to 150 requests to a site to see a loss.
-- A request above 16 KB gets no stripes, and waits for slow start itself. A reply above about 160 KB does too.
+- A gateway states one loss for all nodes, so a lossy path to many of them gives the others parity too. Behind a proxy it sees no loss, and each node learns for itself.
+- A request above 16 KB gets no stripes, and waits for slow start itself.
 - Behind a balancer that cannot hash the id, there are no stripes. The replicas could forward the requests to one of them.
-- The estimate of a reply's size is one for each site, so a mix of scans and pages gets more stripes than it needs.

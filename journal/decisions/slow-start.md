@@ -67,9 +67,13 @@ A tenth of `workloads/full-size.yaml` on emulated links opened 144 connections t
 
 ## Options that lost
 
+The second and third rows are three runs of the benchmark of `scripts/compare-redundancy` on an idle machine, with `-design whole` and `-congestion-control`.
+
 | Option | Result |
 | --- | --- |
 | `tcp_slow_start_after_idle=0` at the sites | The p99 on real machines was 554 ms against 560. A connection that carries small replies never opens its window. |
+| BBR at the gateway, which does not restart after a pause | It paces each reply. Pages of six replies of 40 to 100 KB had a p50 of 1.39 and a p99 of 1.58 to 1.60 times the floor. CUBIC had 3.02 and 3.44 to 4.01, and stripes 1.03 and 1.05 to 1.07. |
+| `initcwnd 100` and `initrwnd 100` on the routes | The same pages had 1.02 and 1.03 to 1.04, for 60% of the CPU of stripes. It is a setting of the hosts, which a process cannot make for its own sockets. |
 | Requests that wait at the gateway, for it to answer with the overflow of a reply | Not built. It needs no prediction, but as many connections, and each proxy's timeout would end the requests. |
 
 ## Sources that are read directly

@@ -55,3 +55,19 @@ Profiles of the longest tests were flat, so the gains come from work that was re
 
 Ten packages with 32 parallel tests each on 4 cores kept OpenSearch from starting within 3 minutes. So the groups of scripts get disjoint
 cores instead of sharing all of them.
+
+## After the site protocol
+
+Two tests of stripes failed a run of the checks. The packages of the services, transports and connectors then ran in loops under the race detector, on a machine with a load of 50 to 110.
+
+| failure | rate | cause | fix |
+| --- | --- | --- | --- |
+| `TestCutReplyChangesNoToken` saw no site request. | once | Probably stripes, which bypassed the test's handler: on a busy machine, loopback looked like a distant link. | The test's site refuses stripes. |
+| `TestReplyWhoseStripeMissesTheJoinTimeoutIsSentWhole` got a reply. | once | It slept 200 ms longer than a timer that had started late. | It waits until the reply is abandoned. |
+| `TestReplicasShareTheLimitsOfASource` stalled for 60 s. | in 5 of 12 processes on 4 cores | Two new replicas both claimed the source, and each waited for the other to join. **This was a product bug.** | `TestNewNodesThatBothClaimASourceDoNotWaitForEachOther` |
+| The same test saw two requests for one slot. | in most of those processes | Probably a replica was silent for a second, which counts as a partition. | It does not run beside other tests. |
+| `TestTermReportReadsEachSourceOnce` counted 99 rows too many. | 1 of 7 | Probably a hedge. | Its sources have no hedging. |
+| The first page of 10,000 mailboxes timed out. | once | It takes almost the timeout under the race detector. | Only the run without the detector has that size. |
+| `TestStripeThatIsCutBeforeTheOthersBeginFailsNoPage` saw no stripe, and `TestFaultyReplicaFailsNoPageAndIsAvoidedUntilItRecovers` failed. | 6 of 12 and 5 of 8, with six processes on 8 cores that the checks also used | A node that is short of CPU uses no stripes, and cannot tell a slow replica from a healthy one. | The scripts give the gateway's package the cores to itself. |
+
+A first fix of the stall let a node lend a vote that it could not use yet. It failed `TestRestartedOwnerDoesNotJoinByAnsweringAVoteRequest`.

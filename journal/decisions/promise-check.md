@@ -165,7 +165,7 @@ The checks above use simulated sources, whose cursors and ids are regular. This 
 come from the requirements and the manual. The further checks were scripts that drive the binary over HTTP, and they are not in the repository. Each fault
 that they found has a Go test beside its fix.
 
-### What it found on 75e3c777
+### What it found
 
 | fault | how often | fix and test |
 | --- | --- | --- |
@@ -190,5 +190,5 @@ anchor. After `source_changed` the client retried, and then restarted the source
 | groups of four rows that shuffle before 30% or all of the requests | 753 | 71 | 50 |
 
 The last three lines are the documented limit of an unverified source. In the traced losses after edits, a move and a deletion cancelled out, so the anchor kept its index
-and its successor. The loss in the second line had fixed pages, for which two opposite shifts within a page are a documented limit. It did not recur in nine runs of its seed, so
+and its successor. The loss in the second line had fixed pages, for which two opposite shifts within a page are a documented limit. It did not recur in ten runs of its seed, so
 that cause is not proven. The manual said that a source which shuffles always fails before a row repeats, and was corrected.

@@ -192,3 +192,39 @@ anchor. After `source_changed` the client retried, and then restarted the source
 The last three lines are the documented limit of an unverified source. In the traced losses after edits, a move and a deletion cancelled out, so the anchor kept its index
 and its successor. The loss in the second line had fixed pages, for which two opposite shifts within a page are a documented limit. It did not recur in ten runs of its seed, so
 that cause is not proven. The manual said that a source which shuffles always fails before a row repeats, and was corrected.
+
+### The last check
+
+It ran on e00c6417, on a loaded machine, with unused seeds. It found no wrong answer.
+
+| check | cases |
+| --- | --- |
+| `e2e/promises`: failing nodes (seed 61101) and failing replicas (61102), both with `-rounds 2 -clients 32`, and 1,000 sources with a changing catalog (61103) | 10,943 pages, of which 1,578 were compared with a repetition; 1,337,288 rows in 1,097 finished walks, 737 of them across changes; 34 counts; 111 export batches and files; the longest token had 3,999 characters |
+| PostgreSQL, MariaDB, OpenSearch, Dovecot, MinIO and Gitea, directly and through two replicas on links with 1% loss, with TLS and bearer tokens | 471 walks, 216 of them across some of 2,330 changes; 154,685 rows; 375 pages compared; 69 counts; 21 refusals of bad credentials or missing grants. Nodes were killed 11 times. A replica was killed, stopped, frozen or cut off 13 times, and no page named a source. |
+| the upgrade from d9fd47e2 | 78 of those walks began on that release; 9 killed exports were resumed, and their catch-ups added nothing; the checkpoints of 6 counts and 9 export streams were resumed |
+| the random tests of `e2e`, seeds 740000 to 740329 | 6 tests, 3 of them behind a gateway |
+| unordered sources with insertions, deletions and edits in place | 1,380 walks |
+| long ties with cursors that are bound to their filter | 330 walks |
+| mailboxes with gaps in their UIDs | 264 walks |
+
+These ran on 4158fb43, which lacks only a change to the choice of a replica.
+
+| check | cases |
+| --- | --- |
+| the histories of `live`, `kill-third`, `site-replicas`, `thousand-sources`, `overload-scans` and `overload-sites`, the first two, `thousand-sources` and `overload-scans` with fewer walks | 41,584 resumes without a violation |
+| bookmarks, next tokens and previous tokens of d9fd47e2, through up to two gateways | 117 resumed walks |
+| extreme ids and times, collations and unusual paths in SQL, OpenSearch, S3 and a directory | 308 walks |
+| words and phrases of 400 real mails: pushdown against a copy without it, and this build against 75e3c777 | 93 queries |
+| OpenSearch indexes that close, open or get a read block | 23 finished walks; 4 were refused with status 403 |
+| rows of up to 750 KB from 32 clients, with a `memory_limit` of 128 MiB | 107 walks, with 297 refusals for overload |
+| unordered sources with edits that move rows | 759 walks; 1 repeated 7 rows without the mark, as an unverified source may |
+
+The check did not cover the sign-in of a browser or of `fedsearch login`, the web page, or the presets other than Gitea. Loopback has no round trip that the kernel
+can measure, so it did not cover the stripes that such a round trip starts either.
+
+### What remains
+
+- With those large rows, a gateway's peak resident memory was 135, 206 and 217 MiB for a limit of 128 MiB, and 162 MiB on 75e3c777. With the default limit and 128 clients it stayed
+  below the limit. The known issues state this.
+- With seed 721872 of `TestRandomChangesBehindAGateway`, 294 rows of an unordered source are edited inside a page. The page is refused with `cursor_loop` instead of
+  `source_changed`, in 4 of 4 runs on 9cc982a5. A source that keeps shuffling can get that code too.

@@ -251,3 +251,27 @@ them 67 ms and the coordinator 17 ms. For the word, fedsearch costs the sources 
 
 fedsearch on PostgreSQL has no current run on an idle machine. Trino and postgres_fdw ran once, on a shared machine. For one client, a page took Trino 1.9 s and 1,666 KB, and postgres_fdw 35 s and
 1,609 KB. [The journal](peer-comparison.md) has every run.
+
+## Missed targets
+
+A test that this table names [was expected to fail](../../docs/internals/testing.md#tests-of-open-bugs).
+
+| Target | Result | What limits it |
+| --- | --- | --- |
+| A bookmark on real servers within 1.3 round trips | The median meets it, except on Gitea. The slowest bookmark of a rare word does not. | The page on which S3 ends also looks for new files, which takes a second round trip. Gitea's own response time is about one round trip. |
+| A list of words or numbers on OpenSearch as fast as whole words | On a large index it takes 10 to 150 times as long, and can exceed `source_timeout` (`TestListOfNumbersTakesFewExpressions`). | A zero-width space could split each word, so [its fragments are searched too](../../docs/reference/sources/opensearch.md#pushdown). |
+| The next page of a rare word at the speed of the link | It takes seconds on IMAP, S3 and Gitea. | The engine downloads 25,000 rows for a page, over several round trips. A gateway reads them beside the source. |
+| 99.5% of bookmarks in one round trip | Scans miss it. With 61 to 100 sources, 3.2% of pushed bookmarks and 14% of those of scans are late. | A short or empty reply needs a second request. With many sources, the row list may not fit in the token. |
+| 85% of the peak under [overload](#overload), with a p99 of 1.5 times the floor | Pushed pages and the mix miss the share, and `newest` at ten times the peak. Most p99s are near the bound. With TLS, a node collapses under clients of HTTP/1.1, and at ten times the peak under those of HTTP/2. | Nine refusals cost most of a pushed page, mostly in the HTTP server and the kernel. A TLS handshake costs more than a page, and precedes the admission. |
+| A p99 of 450 ms for scans with replies of 100 rows | Two of the three runs of `scan-100-opaque` miss it. | The slowest pages take about two round trips. The cause was not isolated. |
+| A page within twice the [CPU time of the minimal program](#cpu-time-and-memory-of-a-page), with 120 KB in flight for a pushed page and 400 KB for `newest` or a first page | Every run misses each. | [No single cost dominates](page-cpu.md#what-stands-in-the-way), and each request in flight holds a stack of 8 KB. |
+| 300,000 rows/s in `three-exports` | Every run misses it by 20%, and is 15% slower than the previous release. | Each export's share of memory bounds its replies. The cause of the slowdown was not isolated. |
+| At most 1% of late pages on uneven federations | [Next pages of 50 rows meet it](#many-uneven-federations) on the whole. Pages over 60 or more sources, first pages and pages whose cursors have expired miss it. | [Short and empty replies, bursts and the ends of sources](late-pages.md#what-stands-in-the-way) show in no earlier reply. |
+| At most twice the requests of reading each source in sequence, plus one for each source and page | [42 of 720 random walks](range-planner.md#the-causes-of-the-excess) exceed that bound, by up to 49% (`TestEveryWalkKeepsTheRequestBound`). | Parallel reads are already in flight when a source ends or a cluster of matches starts. |
+| 500 requests for a page of a scan on one source whose rows have dates but no times | A page takes 585. | Inside a run of ties, a second request must prove that two replies are consecutive. |
+| On [real machines](#real-machines), a p99 of 1.3 times the floor over uneven sources | Every run has 2.4 times the floor or more. | A reply of over 14 KB takes several round trips on an idle TCP connection, and a short reply needs a second request. |
+| The same within 1.15 times through gateways, and 1.3 times at 0.3% loss | With 1,000 sources, every run has 5 times the floor or more. | One or two busy sites cause most late pages. Nodes then open thousands of connections a second to them. |
+| Pushed pages within 700 ms and scans within 1,300 ms while a third of the nodes fails at peak | The run misses both, also before the failure. | Nodes refuse pages while their machines are half idle, and the hosts withheld CPU time. The causes were not separated. |
+| 200 nodes and 1,000 sources on one machine | [Half of that size](#growth) works, and the whole does not. | A node's connections grow with the gateways, so their total grows with the square of the size. |
+| 800 nodes within 10% of the latency of 200; a p99 of 345 ms and no refusal in `pushed-peak`; a steady p99 from the moment that a node is ready; every workload within 10% of the better earlier release | Earlier designs missed these. | They have not been measured on this one. |
+| 1.7 times the pages/s of [cross-cluster search](#other-products), and 3 times on uneven sources | Equal sources are near it, and uneven ones miss it. A search for a word serves a seventh as many. | Each request costs OpenSearch about 1 ms of CPU, and about 19 ms for a word. |

@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The third table](#the-third-table) is the latest.
+
 The question: with 200 nodes, 60 sources at 80 to 300 ms and 5,000 walks, how far is a cold resume from one round trip, and what fills the
 difference? One machine cannot answer it. Its emulated links have no congestion window, and 200 processes on 32 cores wait for each other.
 
@@ -182,13 +184,88 @@ The next table follows the p99 of the interleave through the changes that these 
 With `9fe775d3` the overloaded gateway was at its `memory_limit` of 512 MiB, with 7,400 descriptors, and 63 pages named its healthy source with `invalid_response`. That did not recur once an HTTP/2 connection with unread input was no longer taken for dead.
 Memory looked like the whole limit, which was a wrong guess. With 2 GiB, `645bfcee` served about as many pages, 2,400 to 4,000 a second, but 2,441 had no answer in 12 s, against 9. The small memory had been bounding the queue of that source.
 
+## The third table
+
+This is `4158fb43` at full size, on machines like those of the first table, in three runs of 15 s. The direct federations alternated with d9fd47e2, and [the manual](../../docs/performance.md#real-machines) has its figures.
+The limit is counted as above. No page of these runs was unserved, and none had a wrong row. The hosts withheld 7 to 17% of the node machines' CPU time, and up to 66% of one machine's.
+
+| Federation and order | Limit | 50% | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| sites, interleave | 309 | 321; 323; 322 | 349; 350; 398 | 462; 439; 936 | 787; 825; 1,714 |
+| sites, `newest` | 309 | 330; 334; 341 | 388; 390; 607 | 640; 646; 1,218 | 846; 862; 2,279 |
+| uneven, interleave | 309 | 323; 326; 326 | 537; 663; 616 | 957; 2,691; 1,085 | 1,561; 7,355; 2,321 |
+| uneven, `newest` | 309 | 344; 398; 398 | 622; 746; 665 | 928; 2,680; 1,184 | 1,629; 5,379; 2,420 |
+| equal, interleave | 300 | 306; 308; 307 | 314; 323; 320 | 350; 359; 441 | 482; 433; 803 |
+| equal, `newest` | 300 | 310; 317; 312 | 320; 339; 332 | 354; 386; 493 | 481; 454; 806 |
+| equal, scans | 300 | 331; 351; 350 | 368; 396; 467 | 484; 446; 1,306 | 609; 496; 2,013 |
+
+These are the mean parts of a resume, in the run with the median p99 of the interleave.
+
+| Federation and order | Pages | Sending | Computing | Queue | Waiting | Several requests in sequence |
+| --- | --- | --- | --- | --- | --- | --- |
+| sites, interleave | fastest 90% | 8.4 | 5.4 | 0 | 300 | 0% |
+| | slowest 1% | 91 | 57 | 0 | 377 | 0% |
+| sites, `newest` | fastest 90% | 8.4 | 8.7 | 0 | 315 | 0% |
+| | slowest 1% | 44 | 43 | 0 | 606 | 0% |
+| uneven, interleave | fastest 90% | 13 | 1.1 | 13 | 334 | 5% |
+| | slowest 1% | 92 | 3.9 | 34 | 1,139 | 15% |
+| equal, interleave | fastest 90% | 5.8 | 0.6 | 0 | 293 | 0% |
+| | slowest 1% | 44 | 3.7 | 0 | 332 | 0% |
+
+The last column counts the requests of the slowest source. It misses a second site request that asks other sources. The shares of CPU time are the mean and the busiest machine of the same runs, in percent, and none waited for a disk.
+
+| Federation | Nodes: fedsearch | Network | Sites: gateways | Sources | Network |
+| --- | --- | --- | --- | --- | --- |
+| sites | 16 / 25 | 4 / 6 | 13 / 27 | 8 / 11 | 3 / 5 |
+| uneven | 12 / 18 | 10 / 19 | | 6 / 13 | 4 / 8 |
+| equal | 10 / 20 | 7 / 10 | | 11 / 14 | 5 / 7 |
+
+### Why the last are last now
+
+The machines still mostly wait, and the median is within 6% of the limit in the interleave.
+
+- **Slower machines.** In the interleave at the sites, the slowest 1% lose 134 ms on the way to the node and in it, and 77 ms in waiting. In the third run, 48% of the late pages waited for one site, whose host withheld 49% of its CPU time. Runs on quiet hosts would show what remains.
+- **A second site request in `newest`.** The slowest 1% wait for two round trips. In the profiles of `645bfcee`, these were a few fixed pages whose forecast failed after 275 sources had been asked. A like case was fixed since, and the p99 fell only from 690 ms to 640.
+- **More work at direct sources.** Large replies take several round trips on an idle connection, and short ones need a second request. The second run also queued for 1.3 s in its slowest 1%, and that was not isolated.
+
+### At the limits again
+
+Each case ran once.
+
+| Case | Result |
+| --- | --- |
+| sites, 0.3% loss | The p50 and p99 are 331 and 570 ms, and 342 and 716 in `newest`. 41% of the slowest 1% repeated their site request, against 96% with `9fe775d3`. [Parity is only partly on](packet-loss.md#a-full-link-and-a-quiet-node). |
+| equal, 0.3% loss | The p99 is 646 ms. Scans take 1.4 s at the median and none is unserved, against 7.1 s and 37%. |
+| sites, a replica of each frozen, and later the other killed | No refusal. The p99 of the first 2 s is 1,298 ms after the freeze and 732 after the kill, against 631 and 784 in the 4 s before any fault. |
+| sites, with 150 scans | Scans have a p50 and p99 of 387 and 862 ms, where a third were unserved before. The p99 of the other pages is 456. |
+| sites, 1,750 pages/s offered, 65 nodes killed | 19% were refused, three quarters of them before the kill, and almost none in the last 4 s. Only the gateways of the source with replies of 1.6 MB refused. They used 3 cores and all of `memory_limit`. `645bfcee` had served this load, so it is at that site's limit. |
+| sites, an open loop to 9,900 pages/s | From 5,000 offered, 2,660 to 3,570 are served, against 320 at 9,900 in the second table. One page failed with a timeout, and the others were refused as `overloaded`. The served pages have a p99 of 3.4 s. |
+| equal, an open loop to 29,000 pages/s | The p99 is at most 530 ms up to 17,500 pages/s. Above that up to 0.6% are unserved. |
+| equal, walks without pauses, 65 nodes killed | 13,600 pages/s, with 0.5% refused and a p99 of 2.1 s, no better before the kill. One node machine stalled for 4.8 s in all. On quieter hosts, `9fe775d3` served 15,600 pages/s with a p99 of 406 to 448 ms, and after the kill 14,400 with 620 to 733. |
+
+So the p99 of the interleave holds at full size within 1.5 times the limit in two runs of three, and goodput no longer collapses. What stands in the way is the hosts' stalls, the second site request of time orders, and that one costly source bounds the
+whole federation at about 1,500 pages/s, since the interleave's window puts one page in six on it.
+
 ## One machine
 
-The manual's table of simulated sources is `5d8bb48a` against d9fd47e2, on an idle host with 32 cores. Three workloads at a time had 8 cores each, with 3 s of warm-up and 5 s of measurement. `first-page` and `newest` had 100
+With `4158fb43`, the links of `full-size.yaml` run inside the gateways, which have two cores each, and nodes restart 20 at a time. Each build ran once on an idle host with 32 cores.
+
+| Commit | Most descriptors | Most memory, GB | Cores: nodes, gateways, proxies, sources | Result |
+| --- | --- | --- | --- | --- |
+| `6d8791a8` | 705,000 | 100 | 19, 3.8, 5.0, 0.8 | The load generator ran out of file descriptors. |
+| `4158fb43` | 264,000 | 96 | 21, 6.7, 0, 2.8 | A source's counters timed out on the saturated machine, so there is no report. |
+
+The sources and the load generator now take 4 of the 32 cores and 21 GB, and the links a part of the gateways' time. The nodes take 21 cores and 63 GB. In a profile of `6d8791a8`, opening a token of 1,000 sources took 20% of a node's CPU time, dials 11%,
+hashing the configuration for changes 7%, and the upkeep of each source's connections 5%.
+
+The manual's table of one machine is `4158fb43` against d9fd47e2, with four workloads at a time on 8 cores each. Its table of overload is `584d92da`, with three kinds at a time on 10 cores each. In the first of those runs the
+virtual CPUs waited 347 s for the host, against 1 s in the others.
+
+The [earlier table](format-6-figures.md#simulated-sources) of simulated sources is `5d8bb48a` against d9fd47e2, on an idle host with 32 cores. Three workloads at a time had 8 cores each, with 3 s of warm-up and 5 s of measurement. `first-page` and `newest` had 100
 walks, `thousand-sources` 50 and the federation of seed 903, `scan-1000` and `clustered` 12, `scan-100-unordered` 8, and `scan-100-opaque` and `scan-newest` 4. `pushed-think` ran for 6 s and `three-exports` for 10 s, on 4 cores.
 The other workloads of one node shared 4 cores, three at a time, for 20 or 30 s. `three-exports` still had 239,000 rows/s in three runs of `ccda888a`.
 
-The manual's table of growth is `ccda888a`. The full size failed in all three attempts:
+The earlier table of growth is `ccda888a`. The full size failed in all three attempts:
 
 | Commit | Most sockets | Most memory, GB | Result |
 | --- | --- | --- | --- |
@@ -196,4 +273,4 @@ The manual's table of growth is `ccda888a`. The full size failed in all three at
 | `5d8bb48a` | 893,000 | 86 | The load generator ran out of file descriptors. |
 | `ccda888a` | 624,000 | 94 | 90% of the pages were unserved. Half the size needs 101,000 sockets and 31 GB. |
 
-A connection to a gateway counts as four sockets here, since it passes through the process of its emulated link. All nodes also restart at once before the measurement.
+A connection to a gateway counted as four sockets there, since it passed through the process of its emulated link. All nodes also restarted at once before the measurement.

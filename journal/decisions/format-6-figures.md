@@ -275,3 +275,14 @@ A test that this table names [was expected to fail](../../docs/internals/testing
 | 200 nodes and 1,000 sources on one machine | [Half of that size](#growth) works, and the whole does not. | A node's connections grow with the gateways, so their total grows with the square of the size. |
 | 800 nodes within 10% of the latency of 200; a p99 of 345 ms and no refusal in `pushed-peak`; a steady p99 from the moment that a node is ready; every workload within 10% of the better earlier release | Earlier designs missed these. | They have not been measured on this one. |
 | 1.7 times the pages/s of [cross-cluster search](#other-products), and 3 times on uneven sources | Equal sources are near it, and uneven ones miss it. A search for a word serves a seventh as many. | Each request costs OpenSearch about 1 ms of CPU, and about 19 ms for a word. |
+
+## All real servers, after the last changes
+
+`scripts/benchmark-servers -pages 10 -bench 'MixedFederation/^all$/^(pushed|rare|newest_pushed)$'` ran three times on each commit, alternately, on an idle host. A cell has the next page's
+median in each run, and the slowest page of all runs, in ms. The ranges overlap in each case. The host withheld CPU time in the second run of `275ce4e3`.
+
+| Case | `75e3c777` | `275ce4e3` |
+| --- | --- | --- |
+| pushed | 316, 312, 312; 324 | 312, 316, 316; 330 |
+| pushed, `newest` | 353, 346, 350; 752 | 359, 369, 352; 847 |
+| rare word | 802, 752, 714; 1,947 | 802, 767, 836; 1,957 |

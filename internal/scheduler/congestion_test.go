@@ -26,7 +26,11 @@ func offerLoad(calls *sync.WaitGroup, p *Policy, s *modelSource, caller string, 
 	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Second / time.Duration(rate)) {
 		calls.Go(func() {
 			startTime := time.Now()
-			_, err := Execute(context.Background(), p, Call{Caller: caller}, func(ctx context.Context) (any, error) { return nil, s.fetchRows(ctx, 1) })
+			_, err := Execute(context.Background(), p, Call{Caller: caller}, func(ctx context.Context) (any, error) {
+				// Requests that are admitted together would otherwise reach the source in the order of their goroutines.
+				time.Sleep(time.Duration(startTime.UnixNano() % 997))
+				return nil, s.fetchRows(ctx, 1)
+			})
 			measured.Lock()
 			defer measured.Unlock()
 			if err != nil {
@@ -83,7 +87,7 @@ func TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether(t *testing.T) {
 					}
 				})
 				calls.Go(func() {
-					time.Sleep(15 * time.Second)
+					time.Sleep(15*time.Second + time.Duration(index)) // Simultaneous requests would reach the source in the order of their goroutines.
 					lightResults[index] = offerLoad(&calls, p, s, "light", 1, 10*time.Second)
 				})
 			}

@@ -17,6 +17,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // These tests continue walks that a release began over sources which change, expire their cursors, or sort their rows
@@ -205,7 +206,15 @@ func (s *changeSample) check(t *testing.T, model *sourceModel, urlByName map[str
 }
 
 func TestSamplesOfChangingSourcesLoseNoRowAndMarkRepeats(t *testing.T) {
-	paths, err := filepath.Glob(*changeSamplesPattern)
+	checkChangeSamples(t, *changeSamplesPattern)
+}
+
+func TestAddedNullKeysKeepTheOrderOfAFullTokenThroughAGateway(t *testing.T) {
+	knownbug.Run(t, `FAIL: \S+/null_keys`, func(t *testing.T) { checkChangeSamples(t, "testdata/changes/reordered/*.yaml") })
+}
+
+func checkChangeSamples(t *testing.T, pattern string) {
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {

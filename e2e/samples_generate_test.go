@@ -32,8 +32,10 @@ var (
 )
 
 const (
-	sampledPageSize  = 4
-	sampledStartTime = "2021-01-25T12:00:00Z"
+	// catalogFederation names the federation whose searches need a catalog.
+	catalogFederation = "large"
+	sampledPageSize   = 4
+	sampledStartTime  = "2021-01-25T12:00:00Z"
 )
 
 var pageTokenPattern = regexp.MustCompile(`"page_token": ?"[^"]`)
@@ -43,8 +45,9 @@ var sampledQueries = []string{"custodian:carol", "otter", "zebra"}
 
 // searchesByFederation lists the searches that are sampled, for each file in testdata/federations.
 var searchesByFederation = map[string]func([]federation.Source) []api.SearchRequest{
-	"kinds": listSmallSearches,
-	"sixty": listLargeSearches,
+	"kinds":           listSmallSearches,
+	"sixty":           listLargeSearches,
+	catalogFederation: listLargeSearches,
 	"sparse": func(sources []federation.Source) []api.SearchRequest {
 		searches := []api.SearchRequest{{Query: "zebra", Order: api.OrderInterleave}, {Query: "otter heron custodian:bob", Order: api.OrderInterleave}}
 		for _, current := range sources {
@@ -235,6 +238,12 @@ func generateSamples(t *testing.T, name string, addresses *strings.Replacer, use
 		var gatewayURL string
 		config, gatewayURL = startGatewayOf(t, *sampledBinary, config)
 		samples.GatewayConfig = strings.ReplaceAll(formatCompactConfig(t, config), gatewayURL, gatewayPlaceholder)
+	}
+	if name == catalogFederation {
+		path := writeFile(t, "fedsearch.yaml", string(config))
+		output, err := exec.CommandContext(t.Context(), *sampledBinary, "catalog", "--config", path).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		samples.Catalog = readText(t, filepath.Join(filepath.Dir(path), catalogFileName))
 	}
 	node := sampler{t: t, url: samples.startEngine(t, *sampledBinary, string(config))}
 	for _, search := range searchesByFederation[name](sources.Sources) {

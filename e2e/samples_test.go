@@ -30,6 +30,7 @@ import (
 
 const (
 	releasesDirectory = "testdata/releases"
+	catalogFileName   = "fedsearch.catalog.json"
 	// gatewayPlaceholder stands for the gateway's URL in a stored configuration.
 	gatewayPlaceholder = "http://gateway.invalid"
 	// fingerprintLength is the number of characters, of 6 bits each, that stand for one row.
@@ -37,15 +38,22 @@ const (
 	maxSampledSourceCount = 60
 )
 
+// earlyGatewayReleases names the releases before token format 6.
+var earlyGatewayReleases = []string{"474762e", "4153d1c", "311a144", "dfc307c", "7bad3e9", "d9fd47e2"}
+
 // sampleFile holds what one release issued for one federation.
 type sampleFile struct {
 	TokenKey string `yaml:"token_key"`
 	// Config is the engine's configuration with placeholders for the addresses. If GatewayConfig is set, the sources of Config
 	// are behind a gateway, and GatewayConfig holds the entries that the release printed for them.
-	Config        string         `yaml:"config"`
-	GatewayConfig string         `yaml:"gateway_config,omitempty"`
-	Walks         []sampledWalk  `yaml:"walks"`
-	Exports       []exportSample `yaml:"exports,omitempty"`
+	Config        string `yaml:"config"`
+	GatewayConfig string `yaml:"gateway_config,omitempty"`
+	// Catalog is the source catalog that the release wrote, if the searches need one.
+	Catalog string         `yaml:"catalog,omitempty"`
+	Walks   []sampledWalk  `yaml:"walks"`
+	Exports []exportSample `yaml:"exports,omitempty"`
+	// hasEarlyGateway is true if the release's gateway counted other rows in a turn than that of this version.
+	hasEarlyGateway bool
 }
 
 // sampledWalk is one search from its start to its end.
@@ -124,6 +132,9 @@ func (f *sampleFile) startEngine(t *testing.T, executable, config string) (url s
 	t.Helper()
 	path := writeFile(t, "fedsearch.yaml", config)
 	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), "token.keys"), []byte(f.TokenKey), 0o600))
+	if f.Catalog != "" {
+		require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), catalogFileName), []byte(f.Catalog), 0o600))
+	}
 	return startServer(t, executable, "serve", "--config", path)
 }
 
@@ -297,7 +308,7 @@ func (s *exportSample) checkResume(t *testing.T, node sampledNode) {
 func (f *sampleFile) checkSamples(t *testing.T, config string, getDeclaredConfig func(*testing.T) string) {
 	t.Parallel()
 	node := sampledNode{
-		url: f.startEngine(t, binaryPath, config), hasNewGateway: f.GatewayConfig != "",
+		url: f.startEngine(t, binaryPath, config), hasNewGateway: f.hasEarlyGateway,
 		getDeclaredURL: sync.OnceValue(func() string { return f.startEngine(t, binaryPath, getDeclaredConfig(t)) }),
 	}
 	for walkIndex, walk := range f.Walks {
@@ -360,6 +371,7 @@ func TestSamplesOfEveryReleaseKeepTheirRowsAndOrder(t *testing.T) {
 					t.Run(release+",direct", func(t *testing.T) { samples.checkSamples(t, config, getDeclared) })
 					continue
 				}
+				samples.hasEarlyGateway = slices.ContainsFunc(earlyGatewayReleases, func(name string) bool { return strings.HasSuffix(release, name) })
 				getDeclared := func(t *testing.T) string { return string(startGateway(t, declareNullKeys(t, config))) }
 				// An operator may keep the entries that the release printed, or print them again.
 				reprinted, gatewayURL := startGatewayOf(t, binaryPath, []byte(config))

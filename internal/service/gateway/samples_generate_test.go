@@ -31,6 +31,9 @@ var (
 	sampledBinary  = flag.String("samples.binary", "", "the executable of a release, whose samples to write")
 	sampledRelease = flag.String("samples.release", "", "the name of that release, which must have no samples yet")
 
+	// earlyReleases names the releases before token format 6.
+	earlyReleases = []string{"474762e", "4153d1c", "311a144", "dfc307c", "7bad3e9", "d9fd47e2"}
+
 	nameLinePattern = regexp.MustCompile(`(?m)^name: .*`)
 	// laterSettingPattern matches the settings that the first release lacks.
 	laterSettingPattern = regexp.MustCompile(`(?m)^(aliases|loop_guard|orders_ties_by_id|ordered_by|null_keys).*\n`)
@@ -40,10 +43,15 @@ var (
 type release struct {
 	path    string
 	isFirst bool
+	// pinsAddress is true if its tokens depend on the whole url, whose port differs in each run.
+	pinsAddress bool
 }
 
-// adaptEntry returns entry without the settings that r lacks.
+// adaptEntry returns entry without the settings that r lacks, and with a scope_id if r needs one.
 func (r release) adaptEntry(entry string) string {
+	if r.pinsAddress {
+		return strings.TrimRight(entry, "\n") + "\nscope_id: sample\n"
+	}
 	if r.isFirst {
 		return laterSettingPattern.ReplaceAllString(entry, "")
 	}
@@ -182,6 +190,7 @@ func TestGenerateRESTSamples(t *testing.T) {
 	path := filepath.Join(samplesDirectory, *sampledRelease+".yaml")
 	require.NoFileExists(t, path, "stored samples never change")
 	r := release{path: *sampledBinary, isFirst: *sampledRelease == "474762e"}
+	r.pinsAddress = !slices.Contains(earlyReleases, *sampledRelease)
 	entry := addTimePushdown.Replace(serveCases(t))
 	useKeysets := strings.NewReplacer("type: cursor, next: next}", "type: keyset, key_type: string}\nmax_cursor_bytes: 40",
 		`cursor: "{cursor}"`, `after: "{key}"`, ", oldest: created, newest: -created", "")
@@ -189,7 +198,9 @@ func TestGenerateRESTSamples(t *testing.T) {
 		r.sampleFullTokens(t, "full opaque", entry), r.sampleFullTokens(t, "full keyset", useKeysets.Replace(entry)),
 		r.sampleRandomSources(t, markerWindowSeed),
 	}
-	samples = append(samples, r.sampleScopes(t)...)
+	if !r.pinsAddress {
+		samples = append(samples, r.sampleScopes(t)...)
+	}
 	for index := range *restSeedCount {
 		samples = append(samples, r.sampleRandomSources(t, *firstRESTSeed+index))
 	}

@@ -18,7 +18,7 @@ const (
 
 var (
 	// issuePages name only expected failures in their tables.
-	issuePages       = []string{"docs/guides/known-issues.md", "docs/guides/upgrading.md"}
+	issuePages       = []string{"README.md", "docs/guides/known-issues.md", "docs/guides/upgrading.md"}
 	tableRowPattern  = regexp.MustCompile(`(?m)^\|(.+)\|$`)
 	namedTestPattern = regexp.MustCompile("`(Test[A-Z]\\w*|[\\w/-]+\\.test\\.js)`")
 )

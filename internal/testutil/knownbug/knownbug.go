@@ -39,7 +39,7 @@ func checkFailure(output []byte, exitError error, failurePattern string) error {
 	switch {
 	case exitError == nil:
 		return fmt.Errorf("the test passes instead of failing with %q: remove knownbug.Run, and the test's row in "+
-			"docs/guides/known-issues.md, docs/guides/upgrading.md or docs/performance.md", failurePattern)
+			"README.md, docs/guides/known-issues.md, docs/guides/upgrading.md or docs/performance.md", failurePattern)
 	case !regexp.MustCompile(failurePattern).Match(output):
 		return fmt.Errorf("the test fails without output that matches %q: %w", failurePattern, exitError)
 	}

@@ -96,6 +96,7 @@ func newRootCommand() *cobra.Command {
 	} {
 		root.AddCommand(newCommand())
 	}
+	requireDecimalFlags(root)
 	return root
 }
 

@@ -75,6 +75,10 @@ type Tally struct {
 	// UnreadCounts is summed over the sources. LacksUnreadRows is true if the count began in a release without it.
 	UnreadCounts    source.UnreadCounts
 	LacksUnreadRows bool
+	// WithheldCounts is the part of Counts that stands for content which the source has withheld. LacksWithheldCounts is true if the
+	// tally comes from the checkpoint of a release without it.
+	WithheldCounts      []int64
+	LacksWithheldCounts bool
 	// Terms is nil unless the count is a term report.
 	Terms *TermTally
 }
@@ -86,12 +90,16 @@ func (t *Tally) HasShare(index int, state *merge.SourceState) bool {
 
 // NewTally returns the tally at the start of sourceCount sources.
 func NewTally(sourceCount int) *Tally {
-	return &Tally{Months: Histogram{}, Counts: make([]int64, sourceCount), RowsToScan: make([]int64, sourceCount), IsUnverified: make([]bool, sourceCount)}
+	return &Tally{
+		Months: Histogram{}, Counts: make([]int64, sourceCount), RowsToScan: make([]int64, sourceCount),
+		IsUnverified: make([]bool, sourceCount), WithheldCounts: make([]int64, sourceCount),
+	}
 }
 
 func (t *Tally) clone() *Tally {
 	return &Tally{
 		Months: maps.Clone(t.Months), Counts: slices.Clone(t.Counts), RowsToScan: slices.Clone(t.RowsToScan),
 		IsUnverified: slices.Clone(t.IsUnverified), UnreadCounts: t.UnreadCounts, LacksUnreadRows: t.LacksUnreadRows, Terms: t.Terms.clone(),
+		WithheldCounts: slices.Clone(t.WithheldCounts),
 	}
 }

@@ -121,6 +121,9 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 	}
 	// isDiscarded is true if the output is new, or the user has deleted or emptied it to start again.
 	isDiscarded := info.Size() == 0 && (isOutputCreated || manifest == nil || manifest.ByteCount > 0)
+	if saved != nil && saved.Pass == nil && !isDiscarded && e.supersedesCheckpoint(manifest, saved.Content, info.Size()) {
+		saved = nil
+	}
 	switch {
 	case !info.Mode().IsRegular():
 		return nil, e.refuseOutput("is not a regular file")
@@ -137,9 +140,31 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 		return nil, e.refuseOutput("already exists and has no checkpoint or manifest")
 	case info.Size() != manifest.ByteCount:
 		return nil, e.refuseOutput("has changed since it was exported")
-	default:
-		return manifest, e.verifyOutput(manifest.Search, search, manifest.Content)
 	}
+	if err := e.verifyOutput(manifest.Search, search, manifest.Content); err != nil {
+		return nil, err
+	}
+	e.removeSupersededCheckpoint()
+	return manifest, nil
+}
+
+// supersedesCheckpoint reports whether manifest, which may be nil, describes more of the output than a checkpoint with saved does, or as
+// much. A backup that deletes nothing keeps an old checkpoint beside the finished export, and resuming from it would cut confirmed rows.
+func (e *exporter) supersedesCheckpoint(manifest *Manifest, saved Content, outputBytes int64) bool {
+	if manifest == nil || saved.ByteCount > manifest.ByteCount || outputBytes < manifest.ByteCount {
+		return false
+	}
+	if outputBytes == manifest.ByteCount {
+		return true
+	}
+	digest := sha256.New()
+	_, err := io.Copy(digest, io.NewSectionReader(e.output, 0, manifest.ByteCount))
+	return err != nil || hex.EncodeToString(digest.Sum(nil)) == manifest.SHA256
+}
+
+// removeSupersededCheckpoint follows the verification of the output against its manifest.
+func (e *exporter) removeSupersededCheckpoint() {
+	_ = removeIfPresent(GetCheckpointPath(e.OutputPath)) // It fails on a read-only copy, which must still be verified.
 }
 
 func (e *exporter) prepareEmptyOutput(saved *checkpoint, manifest *Manifest, isOutputCreated bool) error {

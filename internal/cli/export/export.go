@@ -129,7 +129,7 @@ func runExport(ctx context.Context, server *client.Client, options Options, form
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, output.Close()) }()
+	defer func() { err = errors.Join(err, closeOutput(output)) }()
 
 	e := &exporter{Options: options, server: server.WithLedger(nil), output: output, sink: output, digest: sha256.New()}
 	manifest, err = e.restoreState(options.describeSearch(format), isCreated)

@@ -60,11 +60,19 @@ func openOutput(path string, needsWriteAccess bool) (output *os.File, isCreated 
 	return output, isCreated, nil
 }
 
+// closeOutput releases the lock first. A child process that is between fork and exec shares the descriptor, and would keep it.
+func closeOutput(output *os.File) error {
+	return errors.Join(syscall.Flock(int(output.Fd()), syscall.LOCK_UN), output.Close())
+}
+
 // isFinishedExport reports whether restoreState will only read the output at path.
 func isFinishedExport(path string) bool {
 	manifest, _ := readJSONFile[Manifest](GetManifestPath(path), manifestVersion)
 	info, err := os.Stat(path)
-	return err == nil && manifest != nil && (info.Size() > 0 || manifest.ByteCount == 0) && !fileExists(GetCheckpointPath(path))
+	if err != nil || manifest == nil {
+		return false
+	}
+	return info.Size() == manifest.ByteCount || info.Size() > 0 && !fileExists(GetCheckpointPath(path))
 }
 
 // checkOutputPath fails if the output was deleted or replaced. The lock then no longer covers the files beside it, which may

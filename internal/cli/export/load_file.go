@@ -24,18 +24,21 @@ var loadFileReplacer = strings.NewReplacer(
 	"\u0085", loadFileNewline, "\u2028", loadFileNewline, "\u2029", loadFileNewline,
 )
 
-func appendLoadFileLine(buffer []byte, values []string) []byte {
-	replaceControl := func(character rune) rune {
+func formatLoadFileValue(value string) string {
+	return strings.Map(func(character rune) rune {
 		if unicode.IsControl(character) {
 			return ' '
 		}
 		return character
-	}
+	}, loadFileReplacer.Replace(value))
+}
+
+func appendLoadFileLine(buffer []byte, values []string) []byte {
 	for index, value := range values {
 		if index > 0 {
 			buffer = append(buffer, loadFileSeparator...)
 		}
-		buffer = append(append(append(buffer, loadFileQuote...), strings.Map(replaceControl, loadFileReplacer.Replace(value))...), loadFileQuote...)
+		buffer = append(append(append(buffer, loadFileQuote...), formatLoadFileValue(value)...), loadFileQuote...)
 	}
 	return append(buffer, "\r\n"...)
 }

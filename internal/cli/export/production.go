@@ -1,14 +1,12 @@
 package export
 
 import (
-	"bufio"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -96,7 +94,7 @@ func runProduction(ctx context.Context, server *client.Client, options Options) 
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, output.Close()) }()
+	defer func() { err = errors.Join(err, closeOutput(output)) }()
 	p := &producer{exporter: &exporter{Options: options, output: output, digest: sha256.New()}}
 	if p.root, err = os.OpenRoot(filepath.Dir(options.OutputPath)); err != nil {
 		return nil, err
@@ -125,10 +123,13 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 	if err != nil {
 		return nil, err
 	}
+	if err := p.verifyDocuments(); err != nil {
+		return nil, err
+	}
 	inner := p.Options
 	inner.OutputPath, inner.SaveOriginals = p.getRowsPath(), true
 	if finished != nil && !p.CatchUp && !fileExists(GetCheckpointPath(inner.OutputPath)) && !p.hasUnproducedRows() {
-		return finished, p.verifyDocuments()
+		return finished, nil
 	}
 	if p.progress.Production.RowCount > 0 && !fileExists(inner.OutputPath) {
 		return nil, fmt.Errorf("the production cannot be continued without %q", inner.OutputPath)
@@ -138,6 +139,9 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 	}
 	manifest, err := Run(ctx, server, inner)
 	if err != nil {
+		return nil, err
+	}
+	if err := p.verifyProducedRows(); err != nil {
 		return nil, err
 	}
 	if err := p.writeDocuments(ctx, manifest); err != nil {
@@ -167,9 +171,14 @@ func (p *producer) restoreProgress() (*Manifest, error) {
 		return nil, err
 	}
 	info, err := p.output.Stat()
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	// The checkpoint of a catch-up starts at the content of the manifest.
+	if saved != nil && manifest != nil && saved.ByteCount < manifest.ByteCount && p.supersedesCheckpoint(manifest, saved.Content, info.Size()) {
+		saved = nil
+	}
+	switch {
 	case !info.Mode().IsRegular():
 		return nil, p.refuseOutput("is not a regular file")
 	case saved != nil && (info.Size() > 0 || saved.ByteCount == 0):
@@ -183,7 +192,11 @@ func (p *producer) restoreProgress() (*Manifest, error) {
 	}
 	progress := productionCheckpoint{Version: productionCheckpointVersion, Search: manifest.Search, Content: manifest.Content}
 	progress.Production = *manifest.Production
-	return manifest, p.resumeProduction(progress, info.Size())
+	if err := p.resumeProduction(progress, info.Size()); err != nil {
+		return nil, err
+	}
+	p.removeSupersededCheckpoint()
+	return manifest, nil
 }
 
 func (p *producer) startProduction() error {
@@ -251,26 +264,4 @@ func (p *producer) convertManifest(manifest *Manifest) {
 	}
 	manifest.IncompleteReasons = manifest.ListIncompleteReasons()
 	manifest.Complete = len(manifest.IncompleteReasons) == 0
-}
-
-// verifyDocuments compares each native and each text with its hash in the load file.
-func (p *producer) verifyDocuments() error {
-	lines := bufio.NewScanner(io.NewSectionReader(p.output, 0, p.progress.ByteCount))
-	lines.Buffer(nil, math.MaxInt)
-	for lines.Scan(); lines.Scan(); { // The first line is the header.
-		for pathColumn, hashColumn := range map[string]string{"NATIVEPATH": "SHA256", "TEXTPATH": "TEXTSHA256"} {
-			name := strings.ReplaceAll(getLoadFileValue(lines.Text(), pathColumn), `\`, "/")
-			if name == "" {
-				continue
-			}
-			actual, err := hashFile(p.resolvePath(name))
-			if err != nil {
-				return fmt.Errorf("verify the finished production: %w", err)
-			}
-			if actual.SHA256 != getLoadFileValue(lines.Text(), hashColumn) {
-				return fmt.Errorf("file %q has changed since it was produced", p.resolvePath(name))
-			}
-		}
-	}
-	return lines.Err()
 }

@@ -20,6 +20,8 @@ Pipelining had three faults, each found on a real server:
 
 ## The folder stays open
 
+Release 0.8.0 reversed this decision, because [it harmed the server](../bugs/imap/open-folder-resets-rotated-index.md).
+
 On the large folder EXAMINE took 0.3 to 0.5 s, and the first FETCH of a body after it 0.7 to 1.2 s; the next took 4 ms. A request now
 sends STATUS and NOOP in its place. Dovecot runs a pipelined SEARCH before the NOOP has made new mail visible, so a request that
 is told of a change runs once more.

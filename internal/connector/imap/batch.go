@@ -133,7 +133,7 @@ func (c *connector) dividesScan(messageCount int) bool {
 }
 
 // divideAmongSessions divides a scan evenly. Otherwise it gives the messages of the largest folder a session of their
-// own if a second one is idle, so that this folder stays open. It affects only the time of the request.
+// own if a second one is idle, so that the other folders need not wait for it to open. It affects only the time of the request.
 func (r *request) divideAmongSessions(owner mailbox, messages []*message) [][]*message {
 	if r.dividesScan(len(messages)) {
 		shareCount := min(r.maxScanCount, len(messages)/minScanCount)
@@ -176,7 +176,7 @@ func (r *request) downloadShare(ctx context.Context, b *batch, messages []*messa
 		return err
 	}
 	defer release()
-	_, err = runOperation(preferFolder(ctx, first.folderKey), r, first.owner, func(o *operation) (struct{}, error) {
+	_, err = runOperation(ctx, r, first.owner, func(o *operation) (struct{}, error) {
 		return struct{}{}, o.newDownload(b).fetchMessages(messages)
 	})
 	return err

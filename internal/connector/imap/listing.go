@@ -21,7 +21,6 @@ func (s *session) newStateQuery(folders []folder) stateQuery {
 		// A server may allow STATUS of a folder and refuse EXAMINE.
 		if s.usesObjectIDs() || s.refusalCountByName[folders[index].encodedName] > 0 {
 			states.commands[index] = newExamineCommand(&folders[index])
-			s.selected = folder{}
 		} else {
 			states.commands[index] = newStatusCommand(folders[index].encodedName)
 		}
@@ -50,8 +49,7 @@ type listing struct {
 
 func (s *session) newListing() listing {
 	l := listing{list: newListCommand("*"), states: s.newStateQuery(s.knownFolders)}
-	// Without NOOP, STATUS of the open folder omits the changes that the server has not reported yet.
-	l.commands = append([]*wire.Command{l.list, wire.NewCommand("NOOP")}, l.states.commands...)
+	l.commands = append([]*wire.Command{l.list}, l.states.commands...)
 	return l
 }
 
@@ -82,28 +80,11 @@ func (s *session) finishListing(l listing) error {
 		return mailboxError{err}
 	}
 	entries := parseListResponses(l.list)
-	hash := hashFolderNames(entries)
-	if s.hasOpenedFolder && hash != s.folderNamesHash {
-		s.forgetFolders(errFolderReplaced)
-		return errFolderReplaced
-	}
-	s.folderNamesHash = hash
 	entries = slices.DeleteFunc(entries, func(entry listEntry) bool { return !s.owner.coversFolder(entry) })
 	s.markLabels(entries)
 	folders, err := s.readStates(listEntryFolders(entries), l.parseStates())
 	if err != nil {
 		return err
-	}
-	for index := range folders {
-		listed := &folders[index]
-		switch {
-		case listed.encodedName != s.selected.encodedName:
-		case listed.hasIdentity(s.selected.folderState):
-			s.selected.folderState = listed.folderState
-		default:
-			s.forgetFolders(errFolderReplaced)
-			return errFolderReplaced
-		}
 	}
 	if len(folders) == 0 && !s.owner.layout.hasMailboxes {
 		if len(s.refusedFolders) > 0 {
@@ -140,7 +121,6 @@ func (s *session) readStates(folders []folder, stateByName map[string]folderStat
 		listed.folderState = stateByName[listed.encodedName]
 		switch {
 		case listed.uidValidity != 0:
-			s.hasOpenedFolder = s.hasOpenedFolder || s.refusalCountByName[listed.encodedName] > 0
 			delete(s.refusalCountByName, listed.encodedName)
 			opened = append(opened, listed)
 		case s.recordRefusal(&listed):
@@ -159,20 +139,7 @@ func (s *session) listFolders(steps ...step) ([]folder, error) {
 		err := s.runSteps(append(steps, step{folder: s.owner.newOnlyFolder()})...)
 		return slices.Clone(s.knownFolders), err
 	}
-	return s.runListing(s.newListing(), steps)
-}
-
-// closeAndListFolders is listFolders after UNSELECT. Dovecot answers a pipelined STATUS of the open folder with its state at the
-// previous request, and reports no change if a message has arrived and left again since.
-func (s *session) closeAndListFolders(steps ...step) ([]folder, error) {
-	s.selected = folder{}
 	l := s.newListing()
-	l.commands = slices.Insert(l.commands, 0, &wire.Command{Text: "UNSELECT", IsBarrier: true})
-	return s.runListing(l, steps)
-}
-
-func (s *session) runListing(l listing, steps []step) ([]folder, error) {
-	s.isSynchronized = true
 	err := s.runPipeline(l.commands, steps)
 	if err == nil {
 		err = s.finishListing(l)

@@ -180,9 +180,6 @@ func (s *session) connectAndList(ctx context.Context) error {
 }
 
 // prepareConnection is identifyServer that also sets knownFolders.
-//
-// For a source of one folder it opens the folder and reads a byte from it. In a large Maildir each of the two scans the
-// directory, which can take seconds.
 func (s *session) prepareConnection() error {
 	switch layout := s.owner.layout; {
 	case layout.hasMailboxes && s.mailboxName == "":
@@ -200,11 +197,7 @@ func (s *session) prepareConnection() error {
 	}
 	target := s.owner.newOnlyFolder()
 	examine := newExamineCommand(target)
-	commands := []*wire.Command{examine}
-	if !s.limitsView() && !s.owner.needsUIDOnly.Load() {
-		commands = append(commands, wire.NewCommand("FETCH 1 "+formatSectionItem("", 1)))
-	}
-	if err := s.identifyServer(commands...); err != nil {
+	if err := s.identifyServer(examine); err != nil {
 		return err
 	}
 	return s.verifyFolder(target, examine)

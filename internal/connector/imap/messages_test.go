@@ -195,7 +195,7 @@ func (f fixture) testTraffic(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, rows, 10)
 		commands, responses := recorder.takeTraffic()
-		assert.NotContains(t, commands, "EXAMINE")
+		assert.Equal(t, strings.Count(commands, "EXAMINE"), strings.Count(commands, "UNSELECT"), "no folder stays open")
 		assert.Equal(t, 2, strings.Count(commands, "UID FETCH"), "one for the first parts, and one for the alternatives")
 		assert.NotContains(t, responses, "a line of text")
 

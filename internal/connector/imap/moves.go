@@ -32,7 +32,7 @@ func selectGrownFolders(folders, listed []folder) []folder {
 
 // listOriginKeys returns the folders that a message has left during this attempt. The key 0 stands for an unknown folder.
 func (s *session) listOriginKeys() []uint32 {
-	if len(s.removalKeys) == 0 || s.hasExpunges && !s.isDovecot && !s.usesObjectIDs() {
+	if len(s.removalKeys) == 0 {
 		return []uint32{0}
 	}
 	return s.removalKeys
@@ -52,8 +52,7 @@ func (o *operation) followMoves(listed []folder, searchArrivals func(folders []f
 			originKeys = o.listOriginKeys()
 		}
 		grown := selectGrownFolders(folders, listed)
-		// Other servers than Dovecot may answer STATUS of the open folder with its state at EXAMINE.
-		if o.hasArrivals && (round == 0 && len(grown) == 0 || !o.isDovecot && o.selected.key != 0 && findFolder(grown, o.selected.key) == nil) {
+		if o.hasArrivals && round == 0 && len(grown) == 0 {
 			return errMessageMoved
 		}
 		uidsByKey, uidsByFolder := map[uint32]wire.Range{}, map[*folder][]uint32{}

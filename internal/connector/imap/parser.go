@@ -71,7 +71,6 @@ func (d *download) runTask(task parseTask) (err error) {
 
 // waitForParsers must follow a pipeline with steps of the download, whose result is pipelineErr.
 func (d *download) waitForParsers(pipelineErr error) error {
-	d.hasReadBodies = true
 	startErr := d.startTasks()
 	defer d.monitor.SuspendTimeout()()
 	return cmp.Or(pipelineErr, startErr, d.parsers.Wait())

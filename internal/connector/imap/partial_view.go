@@ -30,10 +30,9 @@ func (s *session) enableUIDOnly() error {
 	return err
 }
 
-// checkWholeView fails if the folder that was just opened may have messages that the server does not show. listedCount is
-// its size in STATUS, or 0.
-func (s *session) checkWholeView(listedCount uint32) error {
-	shownCount := s.selected.messageCount
+// checkWholeView fails if the folder that was just opened may have messages that the server does not show. shownCount is
+// its size in EXAMINE, and listedCount that in STATUS, or 0.
+func (s *session) checkWholeView(shownCount, listedCount uint32) error {
 	switch {
 	case s.limitsView() && !s.isUIDOnly && shownCount >= s.messageLimit:
 		return source.Errorf(api.SourceInvalidResponse, "the server refused ENABLE UIDONLY, without which it shows only "+

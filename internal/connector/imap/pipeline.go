@@ -2,11 +2,7 @@ package imap
 
 import (
 	"cmp"
-	"errors"
 	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
@@ -31,39 +27,20 @@ func (s step) isRefused() bool {
 }
 
 // runSteps runs steps in one round trip, and updates the state of their folders.
-//
-// A folder stays open between requests, because EXAMINE and the first FETCH after it each scan a Maildir. A request that
-// finds its folder open sends LIST and STATUS, which show whether the name still means that folder, and NOOP, which
-// makes new messages visible. After a rename Dovecot goes on serving the old name, without its messages.
 func (s *session) runSteps(steps ...step) error { return s.runPipeline(nil, steps) }
 
 // runPipeline is runSteps with commands before the steps.
 func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
-	getRank := func(candidate step) int64 {
-		if candidate.folder.encodedName == s.selected.encodedName {
-			return -1
-		}
-		return int64(candidate.folder.key)
-	}
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(getRank(a), getRank(b)) })
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.folder.key, b.folder.key) })
 	routeFetchResponses(steps)
 	openings := make([]*wire.Command, len(steps))
-	openName := s.selected.encodedName
-	var list *wire.Command
 	hasSearch := false
 	for index, current := range steps {
-		switch {
-		case current.folder.encodedName != openName || (!s.isSynchronized && s.usesObjectIDs()):
-			openings[index], openName = newExamineCommand(current.folder), current.folder.encodedName
+		openName := current.folder.encodedName
+		if index == 0 || steps[index-1].folder.encodedName != openName {
+			openings[index] = newExamineCommand(current.folder)
 			commands = append(commands, openings[index])
-		case !s.isSynchronized:
-			list, openings[index] = newListCommand(openName), newStatusCommand(openName)
-			if s.owner.layout.hasFolders {
-				list = newListCommand("*")
-			}
-			commands = append(commands, list, openings[index], wire.NewCommand("NOOP"))
 		}
-		s.isSynchronized = true
 		commands = append(commands, current.commands...)
 		hasSearch = hasSearch || slices.ContainsFunc(current.commands, isSearchCommand)
 		if index+1 == len(steps) || steps[index+1].folder.encodedName != openName {
@@ -75,14 +52,11 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 		}
 	}
 	err := s.execute(commands...)
-	if err == nil && list != nil && !s.hasSameFolders(list) {
-		err = errFolderReplaced
-	}
 	if err == nil {
 		err = s.verifyFolders(steps, openings)
 	}
 	if err != nil {
-		s.forgetFolders(err)
+		s.knownFolders = nil
 		return err
 	}
 	for _, current := range steps {
@@ -98,83 +72,42 @@ func (s *session) runPipeline(commands []*wire.Command, steps []step) error {
 	return err
 }
 
-// verifyFolders is verifyFolder for each of steps. The next listing tests every folder whose EXAMINE has failed.
+// verifyFolders is verifyFolder for each of steps. openings holds the EXAMINE before each step, or nil if the step shares that of the
+// previous one. The next listing tests every folder whose EXAMINE has failed.
 func (s *session) verifyFolders(steps []step, openings []*wire.Command) (err error) {
 	for index, opening := range openings {
-		if s.owner.layout.hasFolders && opening != nil && opening.IsBarrier && checkStatus(opening) != nil {
+		if s.owner.layout.hasFolders && opening != nil && checkStatus(opening) != nil {
 			s.recordRefusal(steps[index].folder)
 		}
 	}
+	var examine *wire.Command
 	for index := 0; err == nil && index < len(steps); index++ {
-		err = s.verifyFolder(steps[index].folder, openings[index])
+		examine = cmp.Or(openings[index], examine)
+		err = s.verifyFolder(steps[index].folder, examine)
 	}
 	return err
 }
 
-// forgetFolders drops what the connection knows after a failure. It drops the connection too if the open folder may have
-// been renamed, because STATUS would go on describing that folder under its old name.
-func (s *session) forgetFolders(cause error) {
-	s.selected = folder{}
-	s.knownFolders = nil
-	if errors.Is(cause, errFolderReplaced) {
-		s.client = nil
-	}
-}
-
-// hasSameFolders reports whether list shows that the open folder has not been renamed. A source of several folders compares
-// all names, which also shows a rename after which another folder took the name.
-func (s *session) hasSameFolders(list *wire.Command) bool {
-	entries := slices.DeleteFunc(parseListResponses(list), func(entry listEntry) bool { return !entry.isSelectable })
-	if s.owner.layout.hasFolders {
-		return hashFolderNames(entries) == s.folderNamesHash
-	}
-	return slices.ContainsFunc(entries, func(entry listEntry) bool { return strings.EqualFold(entry.encodedName, s.selected.encodedName) })
-}
-
-func hashFolderNames(entries []listEntry) (hash uint64) {
-	for _, entry := range entries {
-		if entry.isSelectable {
-			hash += xxh3.HashString(entry.encodedName)
-		}
-	}
-	return hash
-}
-
 var errFolderReplaced = staleError{source.Errorf(api.SourceUnreachable, "a folder was replaced during the request")}
 
-// verifyFolder checks that the commands after opening, which is EXAMINE, STATUS or nil, ran in target.
-func (s *session) verifyFolder(target *folder, opening *wire.Command) error {
-	switch {
-	case opening == nil:
-	case opening.IsBarrier:
-		if checkStatus(opening) != nil {
-			return s.owner.newFolderRefusal(target.name)
-		}
-		s.selected = *target
-		s.hasOpenedFolder = true
-		s.hasReadBodies = false
-		s.selected.folderState = parseExamineResponses(opening)
-		if err := s.checkWholeView(target.messageCount); err != nil {
-			return err
-		}
-	default:
-		stateByName := map[string]folderState{}
-		parseStatusResponses(opening, stateByName)
-		state := stateByName[normalizeFolderName(target.encodedName)]
-		if !state.hasIdentity(s.selected.folderState) {
-			return errFolderReplaced
-		}
-		s.selected.folderState = state
+// verifyFolder checks that the commands after examine ran in target.
+func (s *session) verifyFolder(target *folder, examine *wire.Command) error {
+	if checkStatus(examine) != nil {
+		return s.owner.newFolderRefusal(target.name)
+	}
+	state := parseExamineResponses(examine)
+	if err := s.checkWholeView(state.messageCount, target.messageCount); err != nil {
+		return err
 	}
 	switch {
-	case s.selected.uidValidity == 0:
+	case state.uidValidity == 0:
 		return source.Errorf(api.SourceInvalidResponse, "the folder has no UIDVALIDITY")
 	case target.uidValidity == 0:
-		target.key = s.selected.uidValidity
-	case !target.hasIdentity(s.selected.folderState):
+		target.key = state.uidValidity
+	case !target.hasIdentity(state):
 		return errFolderReplaced
 	}
-	target.folderState = s.selected.folderState
+	target.folderState = state
 	if !s.owner.layout.hasFolders {
 		s.knownFolders = []folder{*target}
 	} else if known := findFolder(s.knownFolders, target.key); known != nil {

@@ -158,7 +158,7 @@ func (o *operation) fetchChunk(target location, offset int) (chunk contentChunk,
 
 func (c *contentReader) fetchChunk() error {
 	target, offset := c.target, c.offset
-	chunk, err := runOperation(preferFolder(c.ctx, target.folderKey), c.request, c.owner, func(o *operation) (contentChunk, error) {
+	chunk, err := runOperation(c.ctx, c.request, c.owner, func(o *operation) (contentChunk, error) {
 		return o.fetchChunk(target, offset)
 	})
 	switch {

@@ -104,11 +104,6 @@ type operation struct {
 	needsArrivals, ignoresExpunges bool
 }
 
-// preferFolder returns a context whose operations take the session that suits the folder with folderKey best.
-func preferFolder(ctx context.Context, folderKey uint32) context.Context {
-	return connpool.Prefer(ctx, func(s *session) int { return s.getOpeningCost(folderKey) })
-}
-
 // runOperation calls run with a session of target, and again if the server's answers show that the session's view was out of date.
 func runOperation[R any](ctx context.Context, r *request, target mailbox, run func(*operation) (R, error)) (R, error) {
 	const maxStaleCount = 3
@@ -129,7 +124,7 @@ func runOperation[R any](ctx context.Context, r *request, target mailbox, run fu
 			hasChanges := (s.hasExpunges && !o.ignoresExpunges) || (s.hasArrivals && o.needsArrivals)
 			switch {
 			case err == nil && hasChanges && !hasSeenChanges:
-				// A server may report a change only after the commands that were pipelined behind NOOP.
+				// The commands of a pipeline have seen different states of a folder.
 				hasSeenChanges = true
 			case errors.Is(err, errFetchRefused) && !o.wasRefused:
 				// The cause may be the connection, as when its folder has been renamed.

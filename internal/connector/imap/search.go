@@ -299,8 +299,7 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 	return []step{probing, searching, {folder: current.folder, finish: combine}}
 }
 
-// findExistingUIDs returns those of uidsByFolder that SEARCH still finds. It opens the folders anew, because an open
-// one still lists the messages whose deletion the server has not reported.
+// findExistingUIDs returns those of uidsByFolder that SEARCH still finds.
 func (o *operation) findExistingUIDs(uidsByFolder map[*folder][]uint32) (map[*folder][]uint32, error) {
 	existing := map[*folder][]uint32{}
 	if len(uidsByFolder) == 0 {
@@ -309,7 +308,6 @@ func (o *operation) findExistingUIDs(uidsByFolder map[*folder][]uint32) (map[*fo
 	if err := o.reconnect(o.ctx); err != nil {
 		return nil, err
 	}
-	o.selected = folder{}
 	var steps []step
 	for target, uids := range uidsByFolder {
 		var found []uint32

@@ -187,7 +187,7 @@ func (f fixture) testFailures(t *testing.T) {
 	assert.Empty(t, conformance.ReadRows(t, openConnector(t, f.CreateMailbox(t, "Empty", nil)), source.PageRequest{}))
 }
 
-// testNewMail uses a connection that keeps its folder open.
+// testNewMail uses a connection that knows an earlier state of its folder.
 func (f fixture) testNewMail(t *testing.T) {
 	for _, folder := range []string{"INBOX", "*"} {
 		connector := openConnector(t, f.FormatEntry(folder)+"limits: {max_concurrency: 1}")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,9 +37,8 @@ type session struct {
 	account  source.MemoryAccount
 	monitor  source.Monitor
 	recorder *profile.Source
-	// isSynchronized is true if the selected folder was opened or polled during this request. hasArrivals and hasExpunges
-	// are true if the server has reported such changes to it.
-	isSynchronized, hasArrivals, hasExpunges bool
+	// hasArrivals and hasExpunges are true if the server has reported such changes to a folder while it was open.
+	hasArrivals, hasExpunges bool
 	// removalKeys lists those of knownFolders that this attempt has found to have lost a message.
 	removalKeys []uint32
 }
@@ -55,18 +55,10 @@ type connection struct {
 	// cut a result.
 	messageLimit uint32
 	wasCut       bool
-	// selected has no name if no folder is open.
-	selected folder
-	// hasOpenedFolder is true once the server has a folder open, which stays so when selected is forgotten.
-	hasOpenedFolder bool
-	// hasReadBodies is true if a body has been fetched since that folder was opened. The first one scans a Maildir.
-	hasReadBodies bool
 	// knownFolders is the last result of listFolders. It saves a round trip, and every use verifies it.
 	knownFolders []folder
 	// refusedFolders lists the folders of that listing that the server does not open. They have no key and no state.
 	refusedFolders []folder
-	// folderNamesHash covers all folders of that listing.
-	folderNamesHash uint64
 }
 
 // openSession logs in and lists the folders, so that a request on a warm connection takes one round trip.
@@ -126,29 +118,10 @@ func (s *session) startAttempt(ctx context.Context) error {
 	if err := s.reconnect(ctx); err != nil {
 		return err
 	}
-	// The messages of the open folder also seem to be expunged when another folder takes its name. And other servers
-	// than Dovecot may answer STATUS with its state at EXAMINE.
-	if s.hasExpunges || (s.hasArrivals && !s.isDovecot) {
-		s.selected = folder{}
-	}
-	s.isSynchronized = false
 	s.hasArrivals = false
 	s.hasExpunges = false
 	s.removalKeys = nil
 	return nil
-}
-
-// getOpeningCost ranks the idle sessions for a request that reads the folder with folderKey. Opening a folder and
-// reading its first body takes time in proportion to its messages, which is lost when another one replaces it.
-func (s *session) getOpeningCost(folderKey uint32) int {
-	switch {
-	case !s.hasReadBodies:
-		return 0
-	case s.selected.key == folderKey:
-		return -1
-	default:
-		return int(s.selected.messageCount)
-	}
 }
 
 // replaceSocket closes the current socket, and socket too if the session is closed.
@@ -183,7 +156,7 @@ func (s *session) Ping(ctx context.Context) error {
 	}
 	s.attachRequest(ctx, nil)
 	defer s.closeOnCancel(ctx)()
-	return s.execute(wire.NewCommand("NOOP"))
+	return s.execute(wire.NewCommand("CAPABILITY"))
 }
 
 // monitoredStream reports the bytes that a session receives to its request.
@@ -259,10 +232,25 @@ func (s *session) lowerMessageLimit(text string) {
 	}
 }
 
+// newUnselectCommand returns a command that closes the open folder. A failed EXAMINE does that on any server (RFC 3691,
+// section 1). CLOSE would make Dovecot synchronize the folder.
+func (s *session) newUnselectCommand() *wire.Command {
+	if s.extensions["UNSELECT"] {
+		return &wire.Command{Text: "UNSELECT", IsBarrier: true}
+	}
+	return newExamineCommand(&folder{encodedName: "fedsearch-nonexistent-folder"})
+}
+
 // execute runs a pipeline. It fails only if the connection does, or if the server has throttled a command or cut a result.
+//
+// Invariant: no folder stays open after a pipeline. If another folder takes the name of an open one, Dovecot answers STATUS
+// for the old folder, and on mdbox and sdbox the next NOOP, SEARCH or FETCH resets the index of the new folder for all clients.
 func (s *session) execute(commands ...*wire.Command) error {
 	if len(commands) == 0 {
 		return nil
+	}
+	if slices.ContainsFunc(commands, func(command *wire.Command) bool { return command.IsBarrier }) {
+		commands = append(slices.Clip(commands), s.newUnselectCommand())
 	}
 	s.wasCut = false
 	span, startTime := s.recorder.StartRequest(), time.Now()

@@ -107,7 +107,7 @@ func (r *request) prepareSearches(ctx context.Context, mailboxes []mailbox, afte
 				return page{}, err
 			}
 			defer release()
-			return runOperation(preferFolder(ctx, template.after.folderKey), r, target, func(o *operation) (page, error) {
+			return runOperation(ctx, r, target, func(o *operation) (page, error) {
 				walk := template
 				walk.operation, walk.guessDistance = o, guessDistances[index].Load()
 				return walk.listMessages()

@@ -86,7 +86,7 @@ func (w *folderWalk) listMessages() (page, error) {
 	w.needsArrivals = guess.leavesFolder || plan.leavesFolder
 	if plan.err != nil && len(plan.segments) == 0 {
 		if !w.isRepeated {
-			// STATUS that was pipelined behind NOOP can give a state of the open folder that is older than the cursor.
+			// A message can move between the STATUS commands of two folders.
 			return page{}, staleError{plan.err}
 		}
 		return page{}, plan.err
@@ -123,23 +123,11 @@ func (w *folderWalk) runGuess(guess searchPlan, prefetched *prefetch, isListed b
 	w.planOverlap(guess.segments, prefetched, uids)
 	extendGuesses(guess.segments)
 	steps = append(steps, w.listSearchSteps(guess.segments)...)
-	if isListed && w.mayMissRemoval() {
-		return w.closeAndListFolders(steps...)
-	}
 	if isListed {
 		return w.listFolders(steps...)
 	}
 	err = w.runSteps(steps...)
 	return slices.Clone(w.knownFolders), err
-}
-
-// mayMissRemoval reports whether the first pass may finish the open folder with a state that is older than the start of the walk.
-func (w *folderWalk) mayMissRemoval() bool {
-	isInFirstPass := w.layout.hasFolders && w.after.folderKey != 0 && !w.after.progress.isCatchingUp
-	hasUnreadOpenFolder := w.hasOpenedFolder && (w.selected.key == 0 || w.selected.key >= w.after.folderKey)
-	staysInOpenFolder := w.selected.key == w.after.folderKey && w.Filter.Kind == query.KindTrue &&
-		int64(w.selected.messageCount)-int64(w.after.uid) > int64(w.Limit)
-	return w.isDovecot && !w.isRepeated && isInFirstPass && hasUnreadOpenFolder && !staysInOpenFolder
 }
 
 // planSearch returns the ranges after the cursor that are expected to hold twice the requested messages.

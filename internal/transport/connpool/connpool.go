@@ -96,13 +96,6 @@ func (p *Pool[C]) VisitIdle(visit func(C)) {
 	}
 }
 
-type preferenceKey struct{}
-
-// Prefer returns a context with which Use and FetchPage take the idle connection of the least cost. getCost must not block.
-func Prefer[C Connection](ctx context.Context, getCost func(C) int) context.Context {
-	return context.WithValue(ctx, preferenceKey{}, func(connection Connection) int { return getCost(connection.(C)) })
-}
-
 // Use calls operation with a connection, and returns its result. An error of operation closes the connection.
 //
 // Use returns as soon as ctx is done. The operation then continues for up to drainTimeout, so the caller must not read

@@ -180,25 +180,6 @@ func TestServerThatIsDownFailsEveryRequest(t *testing.T) {
 	})
 }
 
-func TestCheapestIdleConnectionIsUsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, err := New(Size{Max: 3, Warm: 2}, func(context.Context) (*fakeServer, error) { return new(fakeServer), nil })
-		require.NoError(t, err)
-		defer pool.Close()
-		go pool.KeepWarm(t.Context())
-		synctest.Wait()
-		var idle []*fakeServer
-		pool.VisitIdle(func(connection *fakeServer) { idle = append(idle, connection) })
-		require.Len(t, idle, 2)
-		for _, expected := range idle {
-			ctx := Prefer(t.Context(), func(candidate *fakeServer) int { return map[*fakeServer]int{expected: -1}[candidate] })
-			used, err := Use(ctx, pool, func(_ context.Context, connection *fakeServer) (*fakeServer, error) { return connection, nil })
-			require.NoError(t, err)
-			assert.Same(t, expected, used)
-		}
-	})
-}
-
 func TestInterruptedRequestLeavesThePoolWarm(t *testing.T) {
 	runWithPool(t, func(t *testing.T, server *fakeServer, pool *Pool[*fakeServer]) {
 		go pool.KeepWarm(t.Context())

@@ -2,7 +2,6 @@ package connpool
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -12,9 +11,7 @@ import (
 
 // waiter is a request for a connection. The mutex of the account guards it.
 type waiter struct {
-	member *member
-	// getCost is nil if every connection of the member is equally good.
-	getCost                      func(Connection) int
+	member                       *member
 	hasDial, wasRefused, isBrief bool
 	granted                      chan grant
 
@@ -34,7 +31,6 @@ type grant struct {
 func (m *member) acquire(ctx context.Context) (usage, error) {
 	a := m.account
 	w := &waiter{member: m, granted: make(chan grant, 1), recorder: profile.FromContext(ctx), monitor: source.GetMonitor(ctx)}
-	w.getCost, _ = ctx.Value(preferenceKey{}).(func(Connection) int)
 	w.isBrief, _ = ctx.Value(briefKey{}).(bool)
 	a.mutex.Lock()
 	a.waiters = append(a.waiters, w)
@@ -91,22 +87,14 @@ func (a *account) dispatch() {
 	}
 }
 
-// findIdle returns the index of the most recently used among the cheapest idle connections for w, or -1.
+// findIdle returns the index of the most recently used idle connection for w, or -1.
 func (a *account) findIdle(w *waiter) int {
-	bestIndex, bestCost := -1, math.MaxInt
 	for index, r := range slices.Backward(a.idle) {
-		if r.member != w.member {
-			continue
-		}
-		if w.getCost == nil {
+		if r.member == w.member {
 			return index
 		}
-		if cost := w.getCost(r.Connection); cost < bestCost {
-			bestIndex = index
-			bestCost = cost
-		}
 	}
-	return bestIndex
+	return -1
 }
 
 // serveWaiter reports whether w has its result. Otherwise it may start a dial for it.

@@ -21,6 +21,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/memsource"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 var writesCatalogSample = flag.Bool("catalog.write", false, "replace "+catalogSamplePath+"; never after its format was released")
@@ -130,5 +131,6 @@ func TestStoredCatalogAndItsTokensGiveTheSameRows(t *testing.T) {
 	require.NotEmpty(t, sample.RowHashByToken)
 	for pageToken, expected := range sample.RowHashByToken {
 		require.Equal(t, expected, hashSampledRows(t, node, pageToken))
+		require.Equal(t, source.RuleRevisionFormat6, requireOpened(t, node, api.SearchRequest{PageToken: pageToken}).token.Plan.RuleRevision)
 	}
 }

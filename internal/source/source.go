@@ -105,6 +105,7 @@ type PageRequest struct {
 	// KeepsSourceOrder is true if the walk began with token format 1. See NeedsFormat1Rows.
 	KeepsSourceOrder bool
 	KeyRules         KeyRules
+	RuleRevision     RuleRevision
 	// UsesContract is true if the walk began with token format 6.
 	UsesContract bool
 	// ReadsSequentially forbids a connector or a gateway to add ranges of its own.

@@ -36,6 +36,8 @@ type Plan struct {
 	IsFormat1 bool
 	// UsesContract is true if the walk began with token format 6 or later, and so asks its connectors for the sort keys of a contract.
 	UsesContract bool
+	// RuleRevision is that of the release that served the first page.
+	RuleRevision source.RuleRevision
 	// ReadsSequentially is true if the walk reads every source as with source.Capabilities.ReadsSequentially.
 	ReadsSequentially bool
 	// UsesCatalog is true if the token refers to the catalog for the names and the settings of the sources.
@@ -255,7 +257,7 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 	definition.HasTightQuota = planned.HasTightQuota
 	definition.MaxConcurrency = planned.MaxConcurrency
 	definition.Rules = stream.Rules{
-		KeepsSourceOrder: p.IsFormat1, UsesContract: p.UsesContract, KeyRules: planned.KeyRules,
+		KeepsSourceOrder: p.IsFormat1, UsesContract: p.UsesContract, KeyRules: planned.KeyRules, RuleRevision: p.RuleRevision,
 		MaxFileMemoryBytes: planned.MaxFileMemoryBytes, MaxFileBytes: planned.MaxFileBytes, MaxTextBytes: planned.MaxTextBytes,
 		MaxHintBytes: planned.MaxHintBytes,
 	}

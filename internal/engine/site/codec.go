@@ -19,7 +19,7 @@ import (
 )
 
 // Version is the first byte of a request. It changes with the fields of Request and of Frame.
-const Version = 4
+const Version = 5
 
 const (
 	// MaxBlockBytes bounds a block. It holds a row of the greatest max_row_bytes, and the rest of its batch.

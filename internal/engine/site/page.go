@@ -102,6 +102,7 @@ func buildPageOptions(ctx context.Context, connector source.Connector, request *
 		Pushed: query.And(request.Filter, request.Residual), FormatPin: &stream.FormatPin{},
 		Rules: stream.Rules{
 			KeepsSourceOrder: request.KeepsSourceOrder, UsesContract: request.UsesContract, KeyRules: request.KeyRules,
+			RuleRevision:       request.RuleRevision,
 			MaxFileMemoryBytes: request.MaxFileMemoryBytes, MaxFileBytes: request.MaxFileBytes, MaxTextBytes: request.MaxTextBytes,
 		},
 	}

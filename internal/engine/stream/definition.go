@@ -48,6 +48,7 @@ type Definition struct {
 type Rules struct {
 	KeepsSourceOrder, UsesContract                 bool
 	KeyRules                                       source.KeyRules
+	RuleRevision                                   source.RuleRevision
 	MaxFileMemoryBytes, MaxFileBytes, MaxTextBytes int
 	MaxHintBytes                                   int
 }
@@ -63,7 +64,7 @@ func (d *Definition) BuildRequest(read *iterator.Read) source.PageRequest {
 	request := source.PageRequest{
 		Filter: d.BuildFilter(read), Residual: d.Residual, Order: d.Order, Cursor: read.Cursor, Limit: read.Limit,
 		OmitsContent: d.OmitsContent, ReadsSequentially: d.Capabilities.ReadsSequentially,
-		KeepsSourceOrder: d.KeepsSourceOrder, UsesContract: d.UsesContract, KeyRules: d.KeyRules,
+		KeepsSourceOrder: d.KeepsSourceOrder, UsesContract: d.UsesContract, KeyRules: d.KeyRules, RuleRevision: d.RuleRevision,
 		MaxFileMemoryBytes: d.MaxFileMemoryBytes, MaxFileBytes: d.MaxFileBytes, MaxTextBytes: d.MaxTextBytes,
 	}
 	if d.Class == iterator.ClassKeyset && d.Order != source.OrderSource && !read.IsReversed {

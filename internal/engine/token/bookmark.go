@@ -35,10 +35,10 @@ func (r *KeyRing) SealPayload(payload Payload) (string, error) {
 	return r.encrypt(formatVersion, payload)
 }
 
-// OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or has an earlier format.
+// OpenPayload returns the payload of text. It returns nil if text is invalid, is a bookmark, or needs a conversion.
 func (r *KeyRing) OpenPayload(text string) Payload {
 	sealed, err := r.decrypt(text)
-	if err != nil || sealed.version != formatVersion || bytes.HasPrefix(sealed.payload, bookmarkPrefix) {
+	if err != nil || sealed.version < minNativeVersion || sealed.version > formatVersion || bytes.HasPrefix(sealed.payload, bookmarkPrefix) {
 		return nil
 	}
 	return sealed.payload
@@ -56,9 +56,9 @@ func (r *KeyRing) SealBookmark(start Payload, rowList []byte) (string, error) {
 	return r.encrypt(formatVersion, payload)
 }
 
-// openBookmark returns the token that payload, a bookmark, starts with.
-func (r *KeyRing) openBookmark(payload []byte, directory *Directory) (*Token, error) {
-	start, rowList := cutSection(payload[len(bookmarkPrefix):])
+// openBookmark returns the token that sealed, a bookmark, starts with.
+func (r *KeyRing) openBookmark(sealed envelope, directory *Directory) (*Token, error) {
+	start, rowList := cutSection(sealed.payload[len(bookmarkPrefix):])
 	opened, err := DecodePayload(start, directory)
 	if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (r *KeyRing) openBookmark(payload []byte, directory *Directory) (*Token, er
 	if err != nil {
 		return nil, err
 	}
-	text, err := r.encrypt(formatVersion, payload)
+	text, err := r.encrypt(sealed.version, sealed.payload)
 	opened.Bookmark = &Bookmark{Text: text, StartText: startText, Start: start, RowList: rowList}
 	return opened, err
 }

@@ -21,7 +21,9 @@ import (
 const (
 	// formatVersion is the first byte of a token. It fixes the layout, the grammar and the turn rule. Every format has
 	// the same header and cipher, so that a node can tell a later one from a forgery.
-	formatVersion = 6
+	formatVersion = 7
+	// minNativeVersion is the earliest format whose payloads are valid in formatVersion, and need no conversion.
+	minNativeVersion = 6
 
 	keyPrefix   = "fsk1."
 	keySize     = 32

@@ -106,12 +106,17 @@ func appendInteger(buffer []byte, value int) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
 }
 
+// ruleRevisions lists the revisions by the value that a token stores above the planFlagWidth flags of its plan.
+var ruleRevisions = []source.RuleRevision{source.RuleRevisionFormat6, source.RuleRevisionCurrent}
+
+const planFlagWidth = 5
+
 // appendPlanHeader appends the part of walkPlan that does not describe its sources.
 func appendPlanHeader(buffer []byte, walkPlan *plan.Plan) []byte {
 	buffer = appendSection(buffer, []byte(walkPlan.QueryText))
 	grammarIndex := int(max(walkPlan.Query.GetGrammar(), query.Grammar1) - query.Grammar1)
 	buffer = appendInteger(buffer, grammarIndex*len(orders)+slices.Index(orders, walkPlan.Order))
-	return appendInteger(buffer, packFlags(
+	return appendInteger(buffer, slices.Index(ruleRevisions, walkPlan.RuleRevision)<<planFlagWidth|packFlags(
 		walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially, walkPlan.IsFormat1, walkPlan.UsesCatalog))
 }
 
@@ -122,7 +127,10 @@ func (r *textReader) readPlanHeader() (*plan.Plan, error) {
 	if packed/len(orders) > int(query.LatestGrammar-query.Grammar1) {
 		return nil, fmt.Errorf("%w: its query has a later grammar", ErrTooNew)
 	}
-	walkPlan.Order = orders[packed%len(orders)]
+	if flags>>planFlagWidth >= len(ruleRevisions) {
+		return nil, fmt.Errorf("%w: its plan has a later revision of the rules", ErrTooNew)
+	}
+	walkPlan.Order, walkPlan.RuleRevision = orders[packed%len(orders)], ruleRevisions[flags>>planFlagWidth]
 	walkPlan.HasAllSources, walkPlan.UsesContract, walkPlan.ReadsSequentially = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	walkPlan.IsFormat1, walkPlan.UsesCatalog = flags&8 != 0, flags&16 != 0
 	var err error

@@ -90,10 +90,10 @@ func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	}
 	var opened *Token
 	switch {
-	case sealed.version < formatVersion:
+	case sealed.version < minNativeVersion:
 		opened, err = r.convertBookmark(sealed, directory)
 	case bytes.HasPrefix(sealed.payload, bookmarkPrefix):
-		opened, err = r.openBookmark(sealed.payload, directory)
+		opened, err = r.openBookmark(sealed, directory)
 	default:
 		opened, err = DecodePayload(sealed.payload, directory)
 	}

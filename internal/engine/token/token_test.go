@@ -319,3 +319,23 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestWalkKeepsItsRuleRevision(t *testing.T) {
+	ring := newKeyRing(t)
+	directory, err := NewDirectory(nil)
+	require.NoError(t, err)
+	for version, expected := range map[byte]source.RuleRevision{6: source.RuleRevisionFormat6, 7: source.RuleRevisionCurrent} {
+		walkPlan := &plan.Plan{Query: &query.Query{}, QueryText: "zebra", Order: api.OrderInterleave, RuleRevision: expected}
+		walkPlan.Sources = []plan.Source{{Name: "mail", Source: merge.Source{Window: 10}, Method: iterator.Method{Order: source.OrderSource}}}
+		created, err := New(walkPlan, 50, nil)
+		require.NoError(t, err)
+		payload, err := created.Encode(created.State)
+		require.NoError(t, err)
+		text, err := ring.encrypt(version, payload)
+		require.NoError(t, err)
+		opened, err := ring.Open(text, directory)
+		require.NoError(t, err)
+		opened.EncodePlan()
+		require.Equal(t, expected, requireReopened(t, opened, opened.State).Plan.RuleRevision)
+	}
+}

@@ -35,7 +35,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 			local: "CursorFormat AppliesWholeFilter RequestsRunAhead SettingHashes ReportsStreamFormat MayOmitStreamFormat GatewaySettings",
 		},
 		reflect.TypeFor[source.PageRequest](): {
-			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules IsUnverified " +
+			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules RuleRevision IsUnverified " +
 				"UsesContract ReadsSequentially StreamFormat ReplyStreamFormat MaxFileMemoryBytes MaxFileBytes MaxTextBytes MaxHintBytes",
 			local: "IsProbe Memory RetainedFields",
 		},

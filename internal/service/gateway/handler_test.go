@@ -125,7 +125,7 @@ func TestBadRequestsAreNamedWithoutTheirContent(t *testing.T) {
 		detail       string
 	}{
 		{"localhost/_site", valid, http.StatusOK, "invalid_response"},
-		{"localhost/_site", "secret", http.StatusBadRequest, "protocol version 115, expected 4"},
+		{"localhost/_site", "secret", http.StatusBadRequest, "protocol version 115, expected 5"},
 		{"localhost/_site", valid[:1] + "secret", http.StatusBadRequest, "malformed"},
 		{"localhost/_site", editStream(func(s *site.Stream) { s.Window = -1 }), http.StatusBadRequest, "negative"},
 		{"localhost/_site", editStream(func(s *site.Stream) { s.Method.Order = "secret" }), http.StatusBadRequest, "order is"},
@@ -137,9 +137,9 @@ func TestBadRequestsAreNamedWithoutTheirContent(t *testing.T) {
 		{"site.example/_site", valid, http.StatusForbidden, "Host header"},
 		{"localhost/mail/record", "secret", http.StatusBadRequest, "not a JSON object"},
 		{"localhost/tickets/record", "{}", http.StatusNotFound, "no source is named"},
-		{"localhost/mail/search", `{"limit":1,"cursor":"secret"}`, http.StatusBadRequest, "protocol version before 4"},
-		{"localhost/mail/count", `{"filter":null}`, http.StatusBadRequest, "protocol version before 4"},
-		{"localhost/mail/search/v2", `{"limit":1}`, http.StatusBadRequest, "protocol version before 4"},
+		{"localhost/mail/search", `{"limit":1,"cursor":"secret"}`, http.StatusBadRequest, "protocol version before 5"},
+		{"localhost/mail/count", `{"filter":null}`, http.StatusBadRequest, "protocol version before 5"},
+		{"localhost/mail/search/v2", `{"limit":1}`, http.StatusBadRequest, "protocol version before 5"},
 	} {
 		response := sendRequest(opened, http.MethodPost, "http://"+test.target, test.body, "")
 		assert.Equal(t, test.status, response.Code, test.detail)

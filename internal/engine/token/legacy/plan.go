@@ -68,7 +68,7 @@ func (r *planReader) readSchemas() []query.Schema {
 func (w *Walk) decodePlan(text string, isFormat1 bool) (err error) {
 	const orderCount, grammarCount = 3, 3
 	reader := &planReader{data: []byte(text)}
-	w.Plan = &plan.Plan{QueryText: reader.readText(), IsFormat1: isFormat1}
+	w.Plan = &plan.Plan{QueryText: reader.readText(), IsFormat1: isFormat1, RuleRevision: source.RuleRevisionFormat6}
 	flags := reader.readInteger(grammarCount * orderCount << 1)
 	w.Plan.Order = [orderCount]api.Order{api.OrderInterleave, api.OrderNewest, api.OrderOldest}[flags>>1%orderCount]
 	w.Plan.HasAllSources = flags&1 != 0

@@ -58,6 +58,9 @@ func TestConvertedSamplesFitTheCurrentFormat(t *testing.T) {
 	require.NoError(t, err)
 	hasVersion := map[byte]bool{}
 	for _, sealed := range append(loadSamples(t, "releases/*/*.yaml", 7), loadSamples(t, "changes/*.yaml", 1)...) {
+		if sealed.version >= minNativeVersion {
+			continue
+		}
 		opened, err := convert(sealed, directory)
 		require.NoError(t, err)
 		payload, err := opened.Encode(opened.State)

@@ -56,6 +56,8 @@ type Config struct {
 	MemoryLimit int64 `yaml:"-"`
 	// MemoryLimitWarning is empty unless the file's memory_limit was raised to the minimum.
 	MemoryLimitWarning string `yaml:"-"`
+	// GrantError names the exclusions that match no source. Their groups have only the sources that both this file and the previous one grant.
+	GrantError error `yaml:"-"`
 	// SourceTimeout bounds one source request, retries included.
 	SourceTimeout time.Duration `yaml:"source_timeout"`
 	// SlowPageThreshold is the duration above which a page logs its profile. Zero logs none.
@@ -81,12 +83,15 @@ type configEntry struct {
 
 // Load reads and validates the file at path. The type-specific keys of a source are validated when its
 // connector is opened. A fault in the content is an *Error.
-func Load(path string) (*Config, error) {
+func Load(path string) (*Config, error) { return Reload(path, nil) }
+
+// Reload is Load for a node that runs with previous, which is nil at its start. It may set GrantError.
+func Reload(path string, previous *Config) (*Config, error) {
 	data, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return parseConfig(path, data)
+	return parseConfig(path, data, previous)
 }
 
 func readFile(path string) ([]byte, error) {
@@ -102,7 +107,7 @@ func readFile(path string) ([]byte, error) {
 	return data, nil
 }
 
-func parseConfig(path string, data []byte) (*Config, error) {
+func parseConfig(path string, data []byte, previous *Config) (*Config, error) {
 	root, err := parseDocument(path, data)
 	if err != nil {
 		return nil, err
@@ -125,7 +130,7 @@ func parseConfig(path string, data []byte) (*Config, error) {
 	if err := cmp.Or(c.validate(root), c.Peers.decode(root.find("peers")), c.decodeSources(root.find("sources"))); err != nil {
 		return nil, err
 	}
-	if err := c.validateGrants(root.find("auth", "grants")); err != nil {
+	if err := c.validateGrants(root.find("auth", "grants"), previous); err != nil {
 		return nil, err
 	}
 	if c.Peers.IsSet() {

@@ -53,7 +53,7 @@ func TestEncodingsGiveTheSameConfiguration(t *testing.T) {
 		"plain": text, "BOM": "\uFEFF" + text, "CRLF": strings.ReplaceAll(text, "\n", "\r\n"), "markers": "---\n" + text + "---\n",
 		"UTF-16LE": encodeUTF16(unicode.LittleEndian), "UTF-16BE": encodeUTF16(unicode.BigEndian),
 	} {
-		parsed, err := parseConfig("f.yaml", []byte(variant))
+		parsed, err := parseConfig("f.yaml", []byte(variant), nil)
 		require.NoError(t, err, name)
 		assert.EqualValues(t, 1<<30, parsed.MemoryLimit, name)
 		assert.Equal(t, 100, parsed.Sources[0].MaxPageSize, name)
@@ -106,7 +106,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		{minimalText + "    exclude_folders:\n      - !Private\n", "f.yaml:7: sources.exclude_folders: YAML reads a value that starts with ! as a tag"},
 		{"a: &a [*a]\n", "levels of nesting"},
 	} {
-		_, err := parseConfig("f.yaml", []byte(test.text))
+		_, err := parseConfig("f.yaml", []byte(test.text), nil)
 		assert.ErrorContains(t, err, test.expected)
 	}
 }
@@ -117,7 +117,7 @@ func TestAliasExpansionIsBounded(t *testing.T) {
 	for level := range 12 {
 		fmt.Fprintf(&text, "a%d: &a%[1]d [%s]\n", level+1, strings.Repeat(fmt.Sprintf("*a%d,", level), 10))
 	}
-	_, err := parseConfig("f.yaml", []byte(text.String()))
+	_, err := parseConfig("f.yaml", []byte(text.String()), nil)
 	require.ErrorContains(t, err, "exceeds 500000 values")
 }
 
@@ -125,7 +125,7 @@ func TestMergeKeysShareSettings(t *testing.T) {
 	parsed, err := parseConfig("f.yaml", []byte(header+`sources:
   - &first {name: b, type: native, max_page_size: 7, sortable: true}
   - {<<: *first, name: a, max_page_size: 9}
-`))
+`), nil)
 	require.NoError(t, err)
 	assert.Equal(t, "a", parsed.Sources[0].Name)
 	assert.Equal(t, 9, parsed.Sources[0].MaxPageSize)
@@ -135,7 +135,7 @@ func TestMergeKeysShareSettings(t *testing.T) {
 func FuzzParseConfig(f *testing.F) {
 	f.Add([]byte(minimalText + "    fields: {a: &t {type: text}, b: {<<: *t}}\n    url: http://u:${HOME}@h\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := parseConfig("f.yaml", data); err != nil {
+		if _, err := parseConfig("f.yaml", data, nil); err != nil {
 			var configError *Error
 			require.ErrorAs(t, err, &configError)
 		}

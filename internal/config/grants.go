@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -15,21 +16,44 @@ import (
 // grantPatternSyntax matches the patterns whose literal characters can occur in a source name.
 var grantPatternSyntax = regexp.MustCompile(`^(?:[A-Za-z0-9*?\\]|\[.+\])(?:[A-Za-z0-9*?\\._-]|\[.+\])*$`)
 
-// validateGrants refuses a grant that could give wider access than its author intended.
-func (c *Config) validateGrants(grants element) error {
-	var sourceNames []string
-	for index := range c.Sources {
-		sourceNames = append(sourceNames, c.Sources[index].Name)
-	}
+// validateGrants refuses a grant that could give wider access than its author intended. If previous is not nil, it narrows that
+// grant instead: refusing a reload would keep serving the sources and the grants that the file withdraws.
+func (c *Config) validateGrants(grants element, previous *Config) error {
+	sourceNames := c.ListSourceNames()
 	for _, group := range slices.Sorted(maps.Keys(c.Auth.Grants)) {
 		list := namepattern.Parse(c.Auth.Grants[group])
 		for index, entry := range list {
 			if reason := findGrantFault(list, entry, sourceNames); reason != "" {
-				return grants.find(group).errorf("invalid source pattern %q: %s", c.Auth.Grants[group][index], reason)
+				err := grants.find(group).errorf("invalid source pattern %q: %s", c.Auth.Grants[group][index], reason)
+				if previous == nil || !entry.IsExclusion {
+					return err
+				}
+				c.GrantError = errors.Join(c.GrantError, err)
+				grantedBefore := SelectGranted(previous.Auth.Grants[group], previous.ListSourceNames())
+				c.Auth.Grants[group] = slices.DeleteFunc(SelectGranted(c.Auth.Grants[group], sourceNames), func(name string) bool { return !slices.Contains(grantedBefore, name) })
+				break
 			}
 		}
 	}
 	return nil
+}
+
+// SelectGranted returns the elements of sourceNames that a group with patterns may read.
+func SelectGranted(patterns, sourceNames []string) []string {
+	selection := namepattern.Parse(patterns)
+	if !slices.ContainsFunc(selection, func(entry namepattern.Entry) bool { return !entry.IsExclusion }) {
+		return nil // Selects would take such a list for all other sources.
+	}
+	return slices.DeleteFunc(slices.Clone(sourceNames), func(name string) bool { return !selection.Selects(name) })
+}
+
+// ListSourceNames returns the names of Sources.
+func (c *Config) ListSourceNames() []string {
+	names := make([]string, len(c.Sources))
+	for index := range c.Sources {
+		names[index] = c.Sources[index].Name
+	}
+	return names
 }
 
 // findGrantFault returns why entry, an element of list, is refused, or "". An inclusion may name a source that is not configured.

@@ -14,7 +14,7 @@ auth:
   issuer: https://login.example
   client_id: c
   grants:
-    legal: `+list+"\n"))
+    legal: `+list+"\n"), nil)
 	return err
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 func parsePeers(value string) (*Config, error) {
-	return parseConfig("fedsearch.yaml", []byte("token_key_file: k\nauth: {mode: none}\nfleet_size: 200\nsources: [{name: a, type: native}]\npeers: "+value))
+	return parseConfig("fedsearch.yaml", []byte("token_key_file: k\nauth: {mode: none}\nfleet_size: 200\nsources: [{name: a, type: native}]\npeers: "+value), nil)
 }
 
 func TestPeersHaveOneSpelling(t *testing.T) {

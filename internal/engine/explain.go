@@ -41,6 +41,9 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	if err != nil {
 		return nil, err
 	}
+	if err := e.requireAnyGrant(caller); err != nil { // The query of a token holds the identifiers of its people.
+		return nil, err
+	}
 	lease, err := current.admitExplanation(ctx)
 	if err != nil {
 		return nil, err
@@ -108,7 +111,10 @@ func (w *openedWalk) explainSources(addHits func(int, *stream.Definition, *api.S
 
 func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplanation {
 	planned, state := &w.token.Plan.Sources[index], &w.token.State.Sources[index]
-	entry := api.SourceExplanation{Source: planned.Name, RowsScanned: state.RowCount, PositionClass: w.getClass(index).String()}
+	entry := api.SourceExplanation{Source: planned.Name, PositionClass: w.getClass(index).String()}
+	if w.caller.canRead(planned.Name) {
+		entry.RowsScanned = state.RowCount
+	}
 	parsed := w.token.Plan.Query.ForSource(planned.Name)
 	switch failure := w.checkSource(index); {
 	case state.Status == merge.Dropped:

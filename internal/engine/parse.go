@@ -64,6 +64,17 @@ func (w *openedWalk) parseQuery(text string, inputs []plan.Input) (*query.Query,
 }
 
 // ListPeople returns the people in whose name or identifiers a word starts with text.
-func (e *Engine) ListPeople(text string) api.PersonList {
-	return api.PersonList{People: e.people.Search(text, maxListedPeople)}
+func (e *Engine) ListPeople(caller Caller, text string) (api.PersonList, error) {
+	if err := e.requireAnyGrant(caller); err != nil {
+		return api.PersonList{}, err
+	}
+	return api.PersonList{People: e.people.Search(text, maxListedPeople)}, nil
+}
+
+// requireAnyGrant guards the people file, which belongs to no source.
+func (e *Engine) requireAnyGrant(caller Caller) error {
+	if caller.CanRead != nil && len(e.listReadableNames(caller)) == 0 {
+		return api.NewProblem(api.CodeForbidden, "none of your groups grants a source")
+	}
+	return nil
 }

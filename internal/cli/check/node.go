@@ -2,14 +2,19 @@ package check
 
 import (
 	"crypto/tls"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/query/people"
 )
 
 // checkNode reports the settings besides the sources' own with which a node would not start. It creates no file.
@@ -18,11 +23,29 @@ func (r *Report) checkNode(settings *config.Config) {
 		r.Findings.addFault("", "token_key_file: a file from `fedsearch keygen`", "%v", err)
 	}
 	r.checkCertificate(settings.TLS.CertFile, settings.TLS.KeyFile)
-	if path := settings.AuditLog; path != "" && path != config.AuditLogStdout && (isDirectory(path) || !isDirectory(filepath.Dir(path))) {
-		r.Findings.addFault("", "audit_log", "audit_log %s is not a file in an existing directory", path)
+	if path := settings.AuditLog; path != "" && path != config.AuditLogStdout {
+		r.checkAuditLog(path)
+	}
+	if settings.PeopleFile != "" {
+		if _, err := people.Load(settings.PeopleFile); err != nil {
+			r.Findings.addFault("", "people_file", "%v", err)
+		}
 	}
 	if _, err := config.ResolveDebugAddress(settings.DebugListen); err != nil {
 		r.Findings.addFault("", "debug_listen", "%v", err)
+	}
+}
+
+// checkAuditLog reports a file that this user can neither write nor create.
+func (r *Report) checkAuditLog(path string) {
+	err := unix.Access(path, unix.W_OK)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = unix.Access(filepath.Dir(path), unix.W_OK|unix.X_OK)
+	}
+	if isDirectory(path) || !isDirectory(filepath.Dir(path)) {
+		r.Findings.addFault("", "audit_log", "audit_log %s is not a file in an existing directory", path)
+	} else if err != nil {
+		r.Findings.addFault("", "audit_log", "audit_log %s cannot be written: %v", path, err)
 	}
 }
 

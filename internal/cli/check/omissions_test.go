@@ -91,6 +91,7 @@ func TestRangeThatEndsTooEarlyIsAFault(t *testing.T) {
 func TestSettingThatPreventsTheStartIsAFault(t *testing.T) {
 	for line, faultCount := range map[string]int{
 		"audit_log: logs/audit.jsonl": 1, "audit_log: .": 1, "audit_log: audit.jsonl": 0, "audit_log: stdout": 0, "debug_listen: 0.0.0.0:6060": 1,
+		"people_file: missing.yaml": 1, "people_file: token.keys": 1,
 	} {
 		report := ProbeEngine(t.Context(), writeConfig(t, engineKeys+line+"\n"+formatSources(t, newMinimalSource(1, false), 1, "")))
 		assert.Equal(t, faultCount, report.Findings.CountFaults(), line)

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // OutcomeServed is the Outcome of an answered request. A refused request has the code of its problem.
 const OutcomeServed = "served"
 
-// Event is one line of the log: a page, a batch of an export, a count, an explanation, a record or a refusal.
+// Event is one line of the log: a page, a batch of an export, a count, an explanation, a record, a lookup of people or a refusal.
 type Event struct {
 	Time          time.Time `json:"time"`
 	RequestID     string    `json:"request_id"`
@@ -22,7 +23,7 @@ type Event struct {
 	User          string    `json:"user"`
 	UserName      string    `json:"user_name,omitempty"`
 	ClientAddress string    `json:"client_address"`
-	// Query is empty if the request was refused and held only a token.
+	// Query is empty if the request was refused and held only a token. For a lookup of people, it is the prefix.
 	Query string    `json:"query,omitempty"`
 	Order api.Order `json:"order,omitempty"`
 	// Terms holds the terms of a term report, whose scope is Query.
@@ -45,6 +46,11 @@ type Event struct {
 	RecordIDDigest string `json:"record_id_sha256,omitempty"`
 	// RefusalCount is the number of anonymous requests that the line records. RequestID and ClientAddress are those of the first.
 	RefusalCount int `json:"refusal_count,omitempty"`
+}
+
+// HashQueryIDs returns queryText with sha256: and HashRecordID in place of each id. Clients look up tagged rows by such queries.
+func HashQueryIDs(queryText string) string {
+	return query.ReplaceIDValues(queryText, func(id string) string { return "sha256:" + HashRecordID(id) })
 }
 
 // HashRecordID returns the SHA-256 of id in hexadecimal. An id can be a file's path or a person's address.

@@ -31,8 +31,9 @@ type stream struct {
 	// lock is a semaphore. It guards hasPartialLine.
 	lock           chan struct{}
 	hasPartialLine bool
-	// isStalled is true from a timeout until a write returns.
-	isStalled atomic.Bool
+	// isStalled is true from a timeout until a write returns. writeCount counts the writes and their syncs that have not returned.
+	isStalled  atomic.Bool
+	writeCount atomic.Int64
 }
 
 func newStream() *stream { return &stream{lock: make(chan struct{}, 1)} }
@@ -43,6 +44,8 @@ type Log struct {
 	writer io.Writer
 	// file is nil unless Open opened it. reader is the same file, and is nil unless that is regular and readable.
 	file, reader *os.File
+	// syncer is nil unless file is regular.
+	syncer *syncer
 	// isRotated is true if the path of file may name another file.
 	isRotated atomic.Bool
 }
@@ -64,26 +67,33 @@ func Open(destination string) (*Log, error) {
 	log.writer, log.file = file, file
 	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 		log.reader, _ = os.Open(destination) // The file may be write-only.
+		log.syncer = newSyncer(file.Sync)
+		if info.Size() == 0 {
+			if err := syncDirectoryOf(destination); err != nil {
+				return nil, errors.Join(fmt.Errorf("sync the directory of audit_log: %w", err), log.Close())
+			}
+		}
 	}
 	return log, nil
 }
 
-// Write appends event. After a timeout, the line may still be written later.
+// Write appends event, and waits until a regular file has it on disk. After a timeout, the line may still be written later.
 func (l *Log) Write(event *Event) error {
 	line, err := json.Marshal(event)
 	if err != nil {
 		return err
 	}
-	if l.isStalled.Load() && len(l.lock) > 0 {
+	if l.isStalled.Load() && l.writeCount.Load() > 0 {
 		return errStalled
 	}
 	timeout, result := time.After(writeTimeout), make(chan error, 1)
 	select {
 	case l.lock <- struct{}{}:
+		l.writeCount.Add(1)
 		go func() {
-			err := l.writeLine(line)
+			err := l.commitLine(line)
 			l.isStalled.Store(false)
-			<-l.lock
+			l.writeCount.Add(-1)
 			result <- err
 		}()
 	case <-timeout:
@@ -105,13 +115,23 @@ func (l *Log) MarkRotated() {
 	}
 }
 
-// writeLine first terminates the fragment that a failed write has left.
-func (l *Log) writeLine(line []byte) error {
+// commitLine writes line, releases the lock that the caller holds, and then syncs the file.
+func (l *Log) commitLine(line []byte) error {
 	if l.isRotated.Load() {
 		if reopened, err := Open(l.file.Name()); err == nil {
-			return errors.Join(reopened.writeLine(line), reopened.Close())
+			return errors.Join(reopened.commitLine(line), reopened.Close())
 		}
 	}
+	err := l.writeLine(line)
+	<-l.lock
+	if err != nil {
+		return err
+	}
+	return l.syncer.waitForSync()
+}
+
+// writeLine first terminates the fragment that a failed write has left.
+func (l *Log) writeLine(line []byte) error {
 	if l.endsWithPartialLine() {
 		line = append([]byte{'\n'}, line...)
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/base/namepattern"
+	"github.com/fedsearch/fedsearch/internal/config"
 )
 
 // Identity is an authenticated caller.
@@ -45,14 +45,8 @@ func buildGrantTable(patternsByGroup map[string][]string, sourceNames []string) 
 	table := grantTable{}
 	for group, patterns := range patternsByGroup {
 		table[group] = map[string]bool{}
-		selection := namepattern.Parse(patterns)
-		if !slices.ContainsFunc(selection, func(entry namepattern.Entry) bool { return !entry.IsExclusion }) {
-			continue // Selects would take such a list for all other sources.
-		}
-		for _, name := range sourceNames {
-			if selection.Selects(name) {
-				table[group][name] = true
-			}
+		for _, name := range config.SelectGranted(patterns, sourceNames) {
+			table[group][name] = true
 		}
 	}
 	return table

@@ -105,11 +105,7 @@ func (g *generation) buildAccess(previous *generation) (err error) {
 	if previous.config.Auth.Issuer != g.config.Auth.Issuer {
 		g.provider = auth.NewProvider(g.config.Auth.Issuer)
 	}
-	sourceNames := make([]string, len(g.config.Sources))
-	for index := range g.config.Sources {
-		sourceNames[index] = g.config.Sources[index].Name
-	}
-	g.backend.Authenticator, err = auth.NewOIDC(g.config.Auth.OIDC, g.provider, g.keys, sourceNames)
+	g.backend.Authenticator, err = auth.NewOIDC(g.config.Auth.OIDC, g.provider, g.keys, g.config.ListSourceNames())
 	return err
 }
 
@@ -169,7 +165,12 @@ func (n *node) activate(g *generation) {
 	n.fleet.Configure(g.fleet)
 	n.server.SetBackend(g.backend)
 
-	n.reloadStatus.Set(1)
+	if err := g.config.GrantError; err != nil {
+		n.reloadStatus.Set(0)
+		n.logger.Error("the configuration is in effect, but a group with an invalid exclusion gains no source, and the node would not start", "error", err)
+	} else {
+		n.reloadStatus.Set(1)
+	}
 	n.keyInfo.Reset()
 	role := "seal"
 	for _, fingerprint := range g.keys.DeriveKeys("fingerprint", keyFingerprintBytes) {

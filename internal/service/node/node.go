@@ -99,7 +99,7 @@ func Run(ctx context.Context, options Options) error {
 
 // initialize builds the first generation and the server, and records in files what it has read.
 func (n *node) initialize(files daemon.FileSet) (err error) {
-	n.initialConfig, err = n.loadConfig(files)
+	n.initialConfig, err = n.loadConfig(files, nil)
 	if err != nil {
 		return err
 	}
@@ -132,8 +132,8 @@ func (n *node) initialize(files daemon.FileSet) (err error) {
 	return nil
 }
 
-func (n *node) loadConfig(files daemon.FileSet) (*config.Config, error) {
-	loaded, err := config.Load(files.Add(n.options.ConfigPath))
+func (n *node) loadConfig(files daemon.FileSet, previous *config.Config) (*config.Config, error) {
+	loaded, err := config.Reload(files.Add(n.options.ConfigPath), previous)
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func (n *node) watchFiles(ctx context.Context, loaded daemon.FileSet) {
 
 // rebuildGeneration reads the files again and warms the new connectors.
 func (n *node) rebuildGeneration(ctx context.Context, previous *generation, files daemon.FileSet) (*generation, error) {
-	settings, err := n.loadConfig(files)
+	settings, err := n.loadConfig(files, &previous.config)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 // maxAuditedQueryLength bounds, in characters, what a refused request can add to the audit log.
 const maxAuditedQueryLength = 16 << 10
 
-var auditedActions = []string{"search", "export", "count", "explain", "record", "content"}
+var auditedActions = []string{"search", "export", "count", "explain", "record", "content", "people"}
 
 func (x *exchange) auditPage(page *engine.Page) error {
 	if x.backend.AuditLog == nil {
@@ -86,10 +86,11 @@ func (x *exchange) auditRefusal() {
 	case x.backend.AuditLog == nil:
 		return
 	case x.searchRequest != nil:
-		event.Query = fmt.Sprintf("%.*s", maxAuditedQueryLength, x.searchRequest.Query)
+		event.Query = x.searchRequest.Query
 	case x.recordRequest != nil:
 		event.Sources = []string{x.recordRequest.Source}
 		event.RecordIDDigest = audit.HashRecordID(x.recordRequest.ID)
+	case x.route.name == "people" && x.problem.Code == api.CodeForbidden && !x.isAnonymous:
 	case x.isAnonymous && slices.Contains(auditedActions, x.route.name):
 		x.server.anonymousAudit.recordRefusal(refusalKey{x.route.name, event.Outcome}, func(refusalCount int) {
 			event.RefusalCount = refusalCount
@@ -110,6 +111,13 @@ func (x *exchange) writeRefusal(event *audit.Event) {
 
 func (x *exchange) writeAuditEvent(event *audit.Event) error {
 	event.Time, event.RequestID, event.Action = time.Now().UTC(), x.requestID, x.route.name
+	event.Query, event.Terms = audit.HashQueryIDs(event.Query), slices.Clone(event.Terms)
+	for index, term := range event.Terms {
+		event.Terms[index] = audit.HashQueryIDs(term)
+	}
+	if event.Outcome != audit.OutcomeServed {
+		event.Query = fmt.Sprintf("%.*s", maxAuditedQueryLength, event.Query)
+	}
 	event.User = x.identity.ID
 	event.UserName = x.identity.Name
 	event.ClientAddress = x.request.RemoteAddr

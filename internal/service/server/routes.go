@@ -56,7 +56,7 @@ func (s *Server) buildRoutes(gatherer prometheus.Gatherer) {
 		"/auth/token":         {"token", http.MethodPost, accessPublic, adaptSignIn(auth.SignInHandler.IssueToken)},
 		"/auth/logout":        {"logout", http.MethodPost, accessPublic, adaptSignIn(auth.SignInHandler.SignOut)},
 		"/openapi.json":       {"openapi", http.MethodGet, accessPublic, handleOpenAPI},
-		"/metrics":            {"metrics", http.MethodGet, accessPublic, adaptHandler(promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))},
+		"/metrics":            {"metrics", http.MethodGet, accessPublic, adaptMetrics(promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))},
 		"/healthz":            {"health", http.MethodGet, accessProbe, handleHealth},
 		"/readyz":             {"readiness", http.MethodGet, accessProbe, handleReadiness},
 	}
@@ -108,6 +108,16 @@ func adaptHandler(handler http.Handler) func(*exchange) error {
 	return func(x *exchange) error {
 		handler.ServeHTTP(x, x.request)
 		return nil
+	}
+}
+
+// adaptMetrics keeps the metrics, which name the sources and need no credentials, from the users' side of the balancer.
+func adaptMetrics(handler http.Handler) func(*exchange) error {
+	return func(x *exchange) error {
+		if oidc, hasSignIn := x.backend.Authenticator.(*auth.OIDC); hasSignIn && oidc.IsPublicRequest(x.request) {
+			return api.NewProblem(api.CodeForbidden, "/metrics is not served through a proxy or at auth.public_url; use the node's own address")
+		}
+		return adaptHandler(handler)(x)
 	}
 }
 

@@ -33,7 +33,7 @@ type Engine interface {
 	Count(ctx context.Context, caller engine.Caller, request *api.SearchRequest, emit func(*engine.CountReport) error) error
 	Explain(ctx context.Context, caller engine.Caller, request *api.ExplainRequest) (*engine.Explanation, error)
 	ListSources(caller engine.Caller) api.SourceList
-	ListPeople(prefix string) api.PersonList
+	ListPeople(caller engine.Caller, prefix string) (api.PersonList, error)
 	FetchSources(ctx context.Context, caller engine.Caller) api.SourceList
 	FetchRecord(ctx context.Context, caller engine.Caller, reference api.RecordReference, emit func(*api.Row) error) error
 	StreamContent(ctx context.Context, caller engine.Caller, reference api.RecordReference, emit func(*source.Content) error) error

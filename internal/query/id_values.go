@@ -1,0 +1,90 @@
+package query
+
+import (
+	"strings"
+	"unicode/utf8"
+)
+
+// ReplaceIDValues returns text with replace(id), in quotes, for each id that it compares with the field id. It needs no
+// valid query, so it also serves a refused one. A pattern names no id, and stays as it is.
+func ReplaceIDValues(text string, replace func(id string) string) string {
+	r := idReplacer{lexer: lexer{text: text}, replace: replace}
+	for r.skipSpace(); !r.isAtEnd(); r.skipSpace() {
+		switch character := r.peekCharacter(); {
+		case isQuote(character):
+			if _, err := r.readQuoted(); err != nil {
+				r.offset = len(text)
+			}
+		case isDelimiter(character) || strings.ContainsRune(minusSigns, character):
+			r.offset += utf8.RuneLen(character)
+		case r.acceptIDSelector():
+			r.replaceValues()
+		default:
+			r.offset += len(r.peekWord())
+		}
+	}
+	return r.output.String() + text[r.copiedLength:]
+}
+
+type idReplacer struct {
+	lexer
+	replace func(id string) string
+	// output holds the result for text[:copiedLength].
+	output       strings.Builder
+	copiedLength int
+}
+
+func (r *idReplacer) acceptIDSelector() bool {
+	after := r.lexer
+	if !strings.EqualFold(after.readName(), "id") {
+		return false
+	}
+	hasColon := after.accept(":")
+	operator, hasComparison := after.acceptComparison()
+	if operator != OpEqual || !hasColon && !hasComparison {
+		return false
+	}
+	r.lexer = after
+	return true
+}
+
+// replaceValues consumes one value, a list of quoted values or a group. It stops early at any other syntax.
+func (r *idReplacer) replaceValues() {
+	for depth := 0; ; r.skipSpace() {
+		switch {
+		case r.accept("("):
+			depth++
+		case depth > 0 && r.accept(")"):
+			depth--
+		case depth > 0 && (r.hasKeyword("OR") || r.hasKeyword("AND") || r.hasKeyword("NOT")):
+			r.offset += len(r.peekWord())
+		case !r.replaceValue():
+			return
+		case r.accept(","):
+			continue
+		}
+		if depth == 0 {
+			return
+		}
+	}
+}
+
+// replaceValue reports whether it has consumed a value.
+func (r *idReplacer) replaceValue() bool {
+	start, id := r.offset, r.peekWord()
+	if isQuote(r.peekCharacter()) {
+		var err error
+		if id, err = r.readQuoted(); err != nil {
+			return false
+		}
+	} else if r.offset += len(id); id == "" || r.peekCharacter() == '(' {
+		return false
+	} else if strings.ContainsAny(id, "*?") {
+		return true
+	}
+	if !r.accept("*") {
+		r.output.WriteString(r.text[r.copiedLength:start] + QuoteValue(r.replace(id)))
+		r.copiedLength = r.offset
+	}
+	return true
+}

@@ -1,0 +1,47 @@
+package query
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var expectedByIDQuery = map[string]string{
+	`id:a`:                               `id:"A"`,
+	`id:("a \" b" OR "c\\" OR d/e) f`:    `id:("A \" B" OR "C\\" OR "D/E") f`,
+	`x (-ID:“a b” y) NOT id = c`:         `x (-ID:"A B" y) NOT id = "C"`,
+	`id:"a", "b" c`:                      `id:"A", "B" c`,
+	`id:((a) OR NOT (b c)) d`:            `id:(("A") OR NOT ("B" "C")) d`,
+	`id:(a* OR "b"* OR c) id:regex("d")`: `id:(a* OR "b"* OR "C") id:regex("d")`,
+	`"id:(" a ")" subject:id:b uid:c`:    `"id:(" a ")" subject:id:b uid:c`,
+	`id>a id b`:                          `id>a id b`,
+	"id:(\"a\x01\" OR \"b":               "id:(\"A\x01\" OR \"b",
+}
+
+func TestReplaceIDValues(t *testing.T) {
+	for text, expected := range expectedByIDQuery {
+		assert.Equal(t, expected, ReplaceIDValues(text, strings.ToUpper), text)
+	}
+}
+
+// The audit log must show every term that is not an id.
+func FuzzReplaceIDValuesKeepsOtherTerms(f *testing.F) {
+	for text := range expectedByIDQuery {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var replacedIDs []string
+		replaced := ReplaceIDValues(text, func(id string) string { replacedIDs = append(replacedIDs, id); return "" })
+		parsed, err := Parse(text)
+		if err != nil || len(replacedIDs) == 0 {
+			return
+		}
+		for _, term := range parsed.terms {
+			if !strings.EqualFold(term.field, "id") && strings.Contains(text, term.text) {
+				require.Contains(t, replaced, term.text)
+			}
+		}
+	})
+}

@@ -156,7 +156,7 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 	runRandomCases(t, 5, checkUnreadableTimes, 71000529, 71000637, 72009003, 74007896)
 }
 
-// These sources reorder a run of more than 10 replies, as in TestTieThatMovesAheadInAVeryLongRunIsMarked.
+// These sources reorder a run of more than 10 replies.
 func TestRandomMoveInAVeryLongRunIsMarked(t *testing.T) {
 	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 97001267: checkRunsOfHiddenTimes, 130000642: checkUnreadableTimes} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

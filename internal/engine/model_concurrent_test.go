@@ -144,7 +144,7 @@ func (f *modelFederation) requireUnchangedRows(t *testing.T, delivered []deliver
 	}
 }
 
-// isInVeryLongChangedRun reports whether the open bug of TestTieThatMovesAheadInAVeryLongRunIsMarked applies to the row with id.
+// isInVeryLongChangedRun reports whether the open bug of TestRandomMoveInAVeryLongRunIsMarked applies to the row with id.
 func (s *modelSource) isInVeryLongChangedRun(id string) bool {
 	second, tieCount := s.rowsByID[id].second, 0
 	for _, row := range s.rowsByID {

@@ -9,9 +9,25 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestEditThatMovesRecentRowsAheadFailsNoExport(t *testing.T) {
+	knownbug.Run(t, "an edited row comes again without may_repeat", func(t *testing.T) {
+		exportWhileRecentRowsMoveAhead(t, func(t *testing.T, names, _ []string, delivered []api.Row) {
+			require.Equal(t, names, listRowNames(slices.DeleteFunc(delivered, isMarked)), "an edited row comes again without may_repeat")
+		})
+	})
+}
+
+func TestEditThatMovesRecentRowsAheadRepeatsOnlyThoseRows(t *testing.T) {
+	exportWhileRecentRowsMoveAhead(t, func(t *testing.T, names, editedNames []string, delivered []api.Row) {
+		require.Equal(t, names, listRowNames(delivered[:len(names)]))
+		require.Subset(t, editedNames, listRowNames(delivered[len(names):]), "only an edited row may come again")
+	})
+}
+
+func exportWhileRecentRowsMoveAhead(t *testing.T, check func(t *testing.T, names, editedNames []string, delivered []api.Row)) {
 	for _, rowCount := range []int{300, 3000} {
 		for _, editCount := range []int{1, 3} {
 			for _, scramblesIDs := range []bool{false, true} {
@@ -33,14 +49,13 @@ func TestEditThatMovesRecentRowsAheadFailsNoExport(t *testing.T) {
 						}
 						return nil
 					}
-					var delivered []string
+					var delivered []api.Row
 					require.NoError(t, newTestEngine(t, sources).Export(t.Context(), Caller{}, &api.SearchRequest{Query: "*"}, func(page *Page) error {
-						delivered = append(delivered, listRowNames(page.Rows)...)
+						delivered = append(delivered, page.Rows...)
 						return nil
 					}))
 					require.NotEqual(t, names, edited.listRowNames(), "no row was edited")
-					require.Equal(t, names, delivered[:rowCount])
-					require.Subset(t, names[editIndex:editIndex+editCount], delivered[rowCount:], "only an edited row may come again")
+					check(t, names, names[editIndex:editIndex+editCount], delivered)
 				})
 			}
 		}

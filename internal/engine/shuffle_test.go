@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func listPermutations(length int) (permutations [][]int) {
@@ -60,6 +61,10 @@ func TestShuffleThatSeparatesAnchorAndSuccessorHidesNoRow(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestShuffleThatKeepsTheSuccessorHidesNoRow(t *testing.T) {
+	knownbug.Run(t, "expected: 1", func(t *testing.T) { checkPermutationAroundPosition(t, "offsets", 38, []int{0, 1, 4, 2, 3}) })
 }
 
 // Two replies of a replay are answered while a deletion shifts the source, so they hold unread rows. Nearly all consumed

@@ -324,7 +324,7 @@ func checkLiveTies(t *testing.T, seed uint64) {
 			require.GreaterOrEqual(t, longestRun+1, tied.capabilities.MaxPageSize, "the run and both its neighbors fit in a reply")
 		}
 		canReorder := delivered.isUnverified && !tied.capabilities.OrdersTiesByID && len(tied.changedSeconds) > 0
-		if canReorder && longestRun > 10*tied.capabilities.MaxPageSize { // TestTieThatMovesAheadInAVeryLongRunIsMarked shows this open bug.
+		if canReorder && longestRun > 10*tied.capabilities.MaxPageSize { // TestRandomMoveInAVeryLongRunIsMarked shows this open bug.
 			delivered.unmarkedRepeats = nil
 		}
 		delivered.requireAll(t, tied.unchangedIDs)

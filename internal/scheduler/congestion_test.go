@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // loadResult describes the reads of one call of offerLoad.
@@ -27,8 +28,9 @@ func offerLoad(calls *sync.WaitGroup, p *Policy, s *modelSource, caller string, 
 		calls.Go(func() {
 			startTime := time.Now()
 			_, err := Execute(context.Background(), p, Call{Caller: caller}, func(ctx context.Context) (any, error) {
-				// Requests that are admitted together would otherwise reach the source in the order of their goroutines.
-				time.Sleep(time.Duration(startTime.UnixNano() % 997))
+				if s.orderModulus > 0 {
+					time.Sleep(time.Duration(startTime.UnixNano() % s.orderModulus))
+				}
 				return nil, s.fetchRows(ctx, 1)
 			})
 			measured.Lock()
@@ -69,9 +71,23 @@ func TestOverloadOfASourceWithoutLimitsQueuesFairlyOnTheNode(t *testing.T) {
 }
 
 func TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether(t *testing.T) {
+	knownbug.Run(t, `is not less than "2.5s"`, func(t *testing.T) {
+		for orderModulus := int64(1012); orderModulus < 1300 && !t.Failed(); orderModulus++ {
+			checkSharedOverloadedSource(t, orderModulus)
+		}
+	})
+}
+
+func TestNodesThatShareAnOverloadedSourceBoundItsQueueInOneOrderOfRequests(t *testing.T) {
+	checkSharedOverloadedSource(t, 997)
+}
+
+// orderModulus selects the order in which the requests that a node admits together reach the source.
+func checkSharedOverloadedSource(t *testing.T, orderModulus int64) {
 	for seed := range uint64(3) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newModelSource(conditions{roundTrip: 100 * time.Millisecond, workerCount: 4, rowTime: 40 * time.Millisecond})
+			s.orderModulus = orderModulus
 			var calls sync.WaitGroup
 			lightResults := make([]*loadResult, 3)
 			for index := range lightResults {
@@ -87,14 +103,14 @@ func TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether(t *testing.T) {
 					}
 				})
 				calls.Go(func() {
-					time.Sleep(15*time.Second + time.Duration(index)) // Simultaneous requests would reach the source in the order of their goroutines.
+					time.Sleep(15*time.Second + time.Duration(index))
 					lightResults[index] = offerLoad(&calls, p, s, "light", 1, 10*time.Second)
 				})
 			}
 			calls.Wait()
 			for _, light := range lightResults {
 				assert.Zero(t, light.failedCount, seed)
-				assert.Less(t, light.maxLatency, 2500*time.Millisecond, seed)
+				assert.Less(t, light.maxLatency, 2500*time.Millisecond, "seed %d, order modulus %d", seed, orderModulus)
 			}
 		})
 	}

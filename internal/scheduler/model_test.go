@@ -79,6 +79,8 @@ func (c conditions) getTransferTime(byteCount int) time.Duration {
 type modelSource struct {
 	conditions
 	startTime time.Time
+	// orderModulus, if not zero, makes offerLoad delay each request by its start time modulo so many nanoseconds.
+	orderModulus int64
 
 	mutex                        sync.Mutex
 	random                       *rand.Rand

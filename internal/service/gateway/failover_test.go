@@ -42,7 +42,7 @@ func TestFaultyReplicaFailsNoPageAndIsAvoidedUntilItRecovers(t *testing.T) {
 	closed := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	t.Cleanup(closed.Close)
 	unreachableEntry := regexp.MustCompile(`(?m)^url: .*$`).ReplaceAllString(nameLinePattern.ReplaceAllString(entry, "name: a"), "url: "+closed.URL)
-	isolated, err := loadGateway(t, "source_timeout: 1m", unreachableEntry, io.Discard)
+	isolated, err := loadGateway(t, "", unreachableEntry, io.Discard)
 	require.NoError(t, err)
 	for name, fault := range map[string]func(http.ResponseWriter, *http.Request, http.Handler){
 		"closes connections": func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) },

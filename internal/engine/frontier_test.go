@@ -102,7 +102,7 @@ func TestFrontierContinuesAfterASourceLosesItsRanges(t *testing.T) {
 			_, err := search(t, redeclare(t, node, 0, source.NullKeysUndeclared, false), request)
 			require.Contains(t, requireSourceFailure(t, err, "a", api.SourceReconfigured).Detail, "null_keys")
 		}
-	})
+	}, 5550019, 7730168)
 }
 
 func TestExportOfAThousandSourcesContinuesFromEachCheckpoint(t *testing.T) {

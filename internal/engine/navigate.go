@@ -156,7 +156,7 @@ func (w *openedWalk) findObstacle(state *merge.State) (obstacle api.NoPreviousRe
 // startsInsideRun reports whether the source of the watermark has further matches with its key.
 func (r *walkRun) startsInsideRun() bool {
 	batch := r.turn.firstBatch
-	return batch != nil && batch.Reversed != nil && batch.Matches[0].GetMergeKey() == r.token.State.Watermark.Key
+	return batch != nil && batch.Reversed != nil && batch.Matches[0].Key == r.token.State.Watermark.Key
 }
 
 // buildReverseToken returns the token of the opposite order at the start of the run's only page, or the reason for none.

@@ -343,7 +343,6 @@ func (w *openedWalk) authorize() error {
 		limits := w.sources[index].Policy.GetDeclaredLimits()
 		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
 		planned[index].IsRemote = w.sources[index].capabilities.AppliesWholeFilter
-		planned[index].HasLostRanges = !w.sources[index].capabilities.AllowsRanges()
 		if planned[index].IsFiltered {
 			planned[index].MaxLimit = w.sources[index].capabilities.MaxLimit
 		}

@@ -15,7 +15,7 @@ func (w *openedWalk) renewPlan(index int) error {
 	hasFileMemory := walkPlan.Sources[index].MaxFileMemoryBytes <= bound.capabilities.MaxFileMemoryBytes
 	pinnedSettings := walkPlan.Sources[index].GatewaySettings
 	hasGatewaySettings := pinnedSettings == "" || pinnedSettings == bound.capabilities.GatewaySettings
-	if hasFileMemory && hasGatewaySettings && walkPlan.CheckSource(index, &bound.capabilities) == nil {
+	if hasFileMemory && hasGatewaySettings && !w.hasLostNullKeys(index) && walkPlan.CheckSource(index, &bound.capabilities) == nil {
 		return nil
 	}
 	candidates, err := walkPlan.ListRenewals(index, bound.Connector, w.token.State.IsRepositioned)

@@ -96,11 +96,18 @@ func (w *openedWalk) checkSource(index int) *source.Error {
 		return nil
 	case w.sources[index] == nil:
 		return source.Errorf(api.SourceReconfigured, retiredDetail)
-	case w.token.State.HasFrontier && w.token.Plan.UsesContract && w.sources[index].lacksNullKeys() &&
-		w.token.Plan.Sources[index].Method.Class == iterator.ClassSeekable:
+	case w.hasLostNullKeys(index):
 		return source.Errorf(api.SourceReconfigured, "its entry no longer has null_keys, which its position depends on")
 	}
 	return w.token.Plan.CheckSource(index, &w.sources[index].capabilities)
+}
+
+// hasLostNullKeys reports whether the source at index, which is configured, was planned with the ranges that a frontier
+// relies on, and now lacks their declaration.
+func (w *openedWalk) hasLostNullKeys(index int) bool {
+	planned := &w.token.Plan.Sources[index]
+	return w.token.State.HasFrontier && w.token.Plan.UsesContract && w.sources[index].lacksNullKeys() &&
+		planned.Method.Class == iterator.ClassSeekable && !planned.IsScanned
 }
 
 // openSource describes the stream of the source at index from the token's position.
@@ -127,6 +134,7 @@ func (w *openedWalk) openSource(index int) (prefetch.Source, *source.Error) {
 	start := w.token.State.GetStart(index, definition.Class == iterator.ClassSeekable && definition.AllowsRanges())
 	start.NeedsReversal = order != api.OrderInterleave && index == w.token.State.GetWatermarkIndex(order) &&
 		state.Bound.Compare(w.token.State.Watermark.Key) <= 0 && w.scopeLogs == nil
+	start.LooksPastUntimedRows = order != api.OrderInterleave && w.token.Plan.RuleRevision != source.RuleRevisionFormat6
 	return prefetch.Source{
 		Definition: definition, Start: start,
 		Policy: bound.Policy, HasTimedOut: state.HasTimedOut,

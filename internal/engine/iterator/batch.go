@@ -106,14 +106,8 @@ type Match struct {
 	ReplyIndex int
 }
 
-// GetMergeKey returns the key by which a time order ranks m. A row without a time ends the order if one with a time
-// precedes it. A row whose time is unreadable stays where it stands.
-func (m *Match) GetMergeKey() Key {
-	if m.LacksKey && !m.IsKeyUnreadable && m.Key != FirstKey {
-		return LastKey
-	}
-	return m.Key
-}
+// IsMisplaced reports whether m has no time, and yet stands among rows that have one.
+func (m *Match) IsMisplaced() bool { return m.LacksKey && !m.IsKeyUnreadable && m.Key.HasValue() }
 
 // UnreadRow is a row that does not match, but might have if a part of it had been readable.
 type UnreadRow struct {

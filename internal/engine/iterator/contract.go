@@ -101,16 +101,6 @@ func (c *Contract) seeks() bool {
 	return (c.Class == ClassSeekable || c.Class == ClassKeyset || hasGainedRanges) && c.AllowsRanges()
 }
 
-// hasLiteral reports whether a range can start or end at key.
-func (c *Contract) hasLiteral(key Key) (hasLiteral bool) {
-	if c.KeyType == query.Time {
-		_, hasLiteral = key.GetTime(c.Ordering.IsDescending)
-	} else if key.HasValue() {
-		_, hasLiteral = key.FormatNumber(c.Ordering.IsDescending)
-	}
-	return hasLiteral
-}
-
 func (c *Contract) isTimeOrder() bool { return c.Order != source.OrderSource }
 
 // New returns the iterator that continues the stream of contract from start. Its error is a *source.Error.
@@ -129,7 +119,7 @@ func newUnguardedIterator(contract *Contract, start Start) (Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return checkUntimedStart(contract, &start, created), nil
+	return rankUntimedRows(contract, &start, created), nil
 }
 
 // newIteratorOfKind is New for the class of contract and the kind of the continuation.

@@ -149,7 +149,7 @@ func (r *cursorReader) assignKeys(rows, earlier []ScannedRow) []ScannedRow {
 		if &assigned[0] == &rows[0] {
 			assigned = slices.Clone(rows)
 		}
-		assigned[index].Key = r.lowerBound
+		assigned[index].Key, assigned[index].IsKeyInherited = r.lowerBound, lacksKey(rows[index])
 	}
 	return assigned
 }

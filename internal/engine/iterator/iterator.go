@@ -49,8 +49,20 @@ type Start struct {
 	RowCount int64
 	// Spacing is Batch.Spacing as the walk last saw it.
 	Spacing float64
+	// Bound does not exceed the Match.Key of the next match. It says which rows precede a continuation without a key.
+	Bound Key
+	// LooksPastUntimedRows reads ahead of a row without a time, to learn whether it ends the stream. See untimed_rows.go.
+	LooksPastUntimedRows bool
 	// NeedsReversal asks for Batch.Reversed.
 	NeedsReversal bool
+}
+
+// RaiseBound moves Bound past batch.
+func (s *Start) RaiseBound(batch *Batch) {
+	s.Bound = maxKey(s.Bound, batch.LowerBound)
+	if count := len(batch.Matches); count > 0 {
+		s.Bound = maxKey(s.Bound, batch.Matches[count-1].Key)
+	}
 }
 
 // Demand says how far a stream is read. Its counts start at the Start of the Iterator. It has no time limit, so a

@@ -127,18 +127,30 @@ func (k Key) Reverse() Key {
 	return k.negateIf(true)
 }
 
-// The times that RFC 3339 can express.
+// The times that RFC 3339 can express in UTC.
 var (
 	minTime = time.Date(0, time.January, 1, 0, 0, 0, 0, time.UTC)
 	maxTime = time.Date(9999, time.December, 31, 23, 59, 59, 999_999_999, time.UTC)
 )
 
-// GetTimeKeyRange returns the least and the greatest key of a time.
+// maxZoneOffsetDays exceeds the offset of any readable time, by which its value in UTC can lie beyond those.
+const maxZoneOffsetDays = 7
+
+// GetTimeKeyRange returns keys between which lie those of all readable times.
 func GetTimeKeyRange(isDescending bool) (first, last Key) {
+	return newKeyRange(minTime.AddDate(0, 0, -maxZoneOffsetDays), maxTime.AddDate(0, 0, maxZoneOffsetDays), isDescending)
+}
+
+// GetLiteralKeyRange returns the least and the greatest key for which GetTime has a result.
+func GetLiteralKeyRange(isDescending bool) (first, last Key) {
+	return newKeyRange(minTime, maxTime, isDescending)
+}
+
+func newKeyRange(earliest, latest time.Time, isDescending bool) (first, last Key) {
 	if isDescending {
-		return NewTimeKey(maxTime, true), NewTimeKey(minTime, true)
+		earliest, latest = latest, earliest
 	}
-	return NewTimeKey(minTime, false), NewTimeKey(maxTime, false)
+	return NewTimeKey(earliest, isDescending), NewTimeKey(latest, isDescending)
 }
 
 // GetKeyAfter returns the least key of a time order that follows the rows with key. It reports false if no row can.

@@ -76,7 +76,7 @@ func (p *keyedProof) checkTieOrder(rows []ScannedRow) (breaksAll bool) {
 	}
 	kept := allTieOrders
 	for index := 1; index < len(rows) && kept != 0; index++ {
-		if rows[index].Key == rows[index-1].Key {
+		if key := rows[index].Key; key == rows[index-1].Key && !p.rules.mayBeClamped(key) {
 			kept &= p.rules.listTieOrders(rows[index-1].ID, rows[index].ID)
 		}
 	}
@@ -248,7 +248,7 @@ func (r *tieRun) findOrderedCut() (cut int, isFound bool) {
 		index := r.findAnchor(ties)
 		return r.start + index + 1, index >= 0
 	}
-	count := sort.Search(len(ties), func(index int) bool { return r.isIDBefore(r.lastID, ties[index].ID) })
+	count := sort.Search(len(ties), func(index int) bool { return r.isIDBefore(r.key, r.lastID, ties[index].ID) })
 	return r.start + count, count < len(ties) || r.isEnded || count > 0 && ties[count-1].ID == r.lastID
 }
 

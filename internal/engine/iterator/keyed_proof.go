@@ -118,8 +118,11 @@ func (p *keyedProof) passRows(passed *window) {
 }
 
 // getKeptOrders returns the declared orders of ids that the ties of the stream have kept so far.
-func (p *keyedProof) getKeptOrders() tieOrders {
-	if !p.rules.declaresTieOrder {
+func (p *keyedProof) getKeptOrders() tieOrders { return p.getKeptOrdersAt(p.key) }
+
+// getKeptOrdersAt is getKeptOrders for the ties with key.
+func (p *keyedProof) getKeptOrdersAt(key Key) tieOrders {
+	if !p.rules.declaresTieOrder || p.rules.mayBeClamped(key) {
 		return 0
 	}
 	return allTieOrders &^ p.brokenOrders
@@ -140,10 +143,10 @@ func (r *keyedRules) listTieOrders(previous, next string) (orders tieOrders) {
 	return orders
 }
 
-// isIDBefore reports whether the tie with the id previous sorts before that with next. It compares by value unless the
-// stream has broken that order, which is the one that the protocol declares.
-func (p *keyedProof) isIDBefore(previous, next string) bool {
-	kept := p.getKeptOrders()
+// isIDBefore reports whether the tie with key and the id previous sorts before that with next. It compares by value
+// unless the stream has broken that order, which is the one that the protocol declares.
+func (p *keyedProof) isIDBefore(key Key, previous, next string) bool {
+	kept := p.getKeptOrdersAt(key)
 	return kept != 0 && p.rules.listTieOrders(previous, next)&kept&-kept != 0
 }
 
@@ -175,7 +178,7 @@ func (p *keyedProof) isBeforeAnchor(row *ScannedRow) bool {
 	if row.Key != p.key {
 		return row.Key.Compare(p.key) < 0
 	}
-	return p.lastID != "" && p.isIDBefore(row.ID, p.lastID)
+	return p.lastID != "" && p.isIDBefore(p.key, row.ID, p.lastID)
 }
 
 // leadsBack leaves a row in the wrong segment to locate, which names the setting.
@@ -183,7 +186,7 @@ func (p *keyedProof) leadsBack(earlier, later *ScannedRow) bool {
 	if later.Key != earlier.Key {
 		return later.Key.Compare(earlier.Key) < 0 && later.Key.HasValue() && earlier.Key.HasValue()
 	}
-	return p.isIDBefore(later.ID, earlier.ID)
+	return p.isIDBefore(later.Key, later.ID, earlier.ID)
 }
 
 func (p *keyedProof) getSelection() (_ selection, consumedCount int64) {
@@ -195,7 +198,8 @@ func (p *keyedProof) getSelection() (_ selection, consumedCount int64) {
 	case p.key == LastKey:
 		return selection{selectsNullKeys: true}, p.tieCount
 	}
-	return selection{startKey: p.key}, p.tieCount
+	start, _ := p.rules.getRangeStart(p.key)
+	return selection{startKey: start}, p.tieCount
 }
 
 // canSeek reports whether a selection can start at the key of the position.
@@ -203,7 +207,8 @@ func (p *keyedProof) canSeek() bool {
 	if p.key == LastKey {
 		return p.rules.seeks && p.rules.CanSelectNullKeys()
 	}
-	return p.rules.seeks && p.tail != tailIsNext && (p.key == FirstKey || p.rules.hasLiteral(p.key))
+	_, hasRange := p.rules.getRangeStart(p.key)
+	return p.rules.seeks && p.tail != tailIsNext && (p.key == FirstKey || hasRange)
 }
 
 func (p *keyedProof) canReopen() bool {

@@ -192,7 +192,7 @@ func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
 		case !row.Key.HasValue() && hasTail && !row.MayRepeat:
 			row.Key = LastKey
 		case !row.Key.HasValue():
-			row.Key = previous
+			row.Key, row.IsKeyInherited = previous, true
 		case row.Key.Compare(previous) >= 0:
 		case previous == LastKey:
 			return k.contract.newContradiction("a row without a readable time is not at the end of the order")

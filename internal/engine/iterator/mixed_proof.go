@@ -21,6 +21,8 @@ type mixedProof struct {
 	plainRules, fixedRules, looseRules *keyedRules
 	// lastPassed is the last row with a smaller key that a search has passed.
 	lastPassed rowHash
+	// hasPassedUnkeyedTies is true if it has passed a tie without a key. Its later windows then need the same rules.
+	hasPassedUnkeyedTies bool
 }
 
 // mixedState is what a mixedProof stores beside its keyedPosition.
@@ -145,12 +147,13 @@ func (p *mixedProof) codeSearch(codec *bitstream.Codec) {
 	p.keyed.codeSearch(codec)
 	if p.keyed.search.tieCount > 0 {
 		p.lastPassed.code(codec, 0)
+		codec.CodeBool(&p.hasPassedUnkeyedTies)
 	}
 }
 
 func (p *mixedProof) resetSearch() {
 	p.keyed.resetSearch()
-	p.lastPassed = rowHash{}
+	p.lastPassed, p.hasPassedUnkeyedTies = rowHash{}, false
 }
 
 func (p *mixedProof) getSelection() (_ selection, consumedCount int64) { return p.keyed.getSelection() }
@@ -178,7 +181,7 @@ func (p *mixedProof) doubtsJoin(earlier, later *ScannedRow) bool {
 		return !later.Key.HasValue() || later.Key == p.keyed.key
 	}
 	plain := keyedProof{keyedPosition: p.keyed.keyedPosition, rules: p.plainRules}
-	return p.hasUnkeyedTies && later.Key == earlier.Key && plain.isIDBefore(later.ID, earlier.ID)
+	return p.hasUnkeyedTies && later.Key == earlier.Key && plain.isIDBefore(later.Key, later.ID, earlier.ID)
 }
 
 // compareKeys compares the first key among rows that differs from that of the position with the latter, or returns 0.
@@ -242,7 +245,18 @@ func (p *mixedProof) completeWindow(rows *window) (_ *window, runStart int) {
 	}
 	completed := *rows
 	completed.rows = completeKeys(rows.rows, runStart, key)
+	if index := p.keyed.findAnchor(rows.rows); index >= 0 && p.isEditedAnchor(&rows.rows[index]) {
+		completed.rows = slices.Clone(completed.rows)
+		completed.rows[index].Hash = ^completed.rows[index].Hash // It counts as deleted, and as another row.
+	}
 	return &completed, runStart
+}
+
+// isEditedAnchor reports whether anchor has gained or lost its key since it was consumed, which moves it among the ties.
+func (p *mixedProof) isEditedAnchor(anchor *ScannedRow) bool {
+	lackedKey := p.trailCount > 0 || !p.keyed.key.HasValue()
+	isUnknown := !lackedKey && p.hasUnkeyedTies && p.keyed.repeats.restartCount > 0 // A restart resets trailCount.
+	return !isUnknown && p.keyed.anchorBytes >= minAnchorBytes && lackedKey != lacksKey(*anchor)
 }
 
 // mayEndWithUnkeyedRows reports whether the rows from runStart on, which have no key, come last unless a key follows.
@@ -255,6 +269,7 @@ func (p *mixedProof) mayEndWithUnkeyedRows(runStart int) bool {
 func (p *mixedProof) passRows(passed *window) {
 	completed, runStart := p.completeWindow(passed)
 	p.keyed.passRows(completed)
+	p.hasPassedUnkeyedTies = p.hasPassedUnkeyedTies && runStart == 0 || slices.ContainsFunc(passed.rows[runStart:], lacksKey)
 	if runStart > 0 && hasKey(passed.rows[runStart-1]) {
 		p.lastPassed = newRowHash(passed.rows[runStart-1].Hash, fullHashWidth)
 	}
@@ -265,7 +280,7 @@ func (p *mixedProof) locate(rows *window) (location, error) {
 	if findKeyDecrease(rows.rows) >= 0 || p.precedesSmallerKey(rows, runStart) {
 		return missed, newLeadBackError()
 	}
-	p.selectRules(slices.ContainsFunc(rows.rows, lacksKey))
+	p.selectRules(p.hasPassedUnkeyedTies && runStart == 0 || slices.ContainsFunc(rows.rows, lacksKey))
 	defer p.selectRules(false)
 	before := p.keyed
 	found, err := p.keyed.locate(completed)
@@ -320,6 +335,7 @@ func (p *mixedProof) completeLocation(rows, completed *window, found location, i
 	if found.outcome != outcomeFound || p.keyed.rules != p.fixedRules {
 		return found, nil
 	}
+	p.hasUnkeyedTies = p.hasUnkeyedTies || p.hasPassedUnkeyedTies && start == 0 && p.keyed.tieCount > 0
 	// The ids contradict this cut, so a shorter window without the rows that lack a key needs the same rules to find it.
 	if plain := (keyedProof{keyedPosition: p.keyed.keyedPosition, rules: p.plainRules}); found.cut < len(rows.rows) {
 		next := &rows.rows[found.cut]
@@ -373,7 +389,7 @@ func (p *mixedProof) consumeRows(rows, _ []ScannedRow) {
 	p.trailCount += int64(len(rows) - trailStart)
 	p.trailDigest = addRowsToDigest(p.trailDigest, rows[trailStart:])
 	p.hasUnkeyedTies = p.hasUnkeyedTies || slices.ContainsFunc(rows, lacksKey)
-	p.hasRunStart, p.runStart, p.lastPassed = false, rowHash{}, rowHash{}
+	p.hasRunStart, p.runStart, p.lastPassed, p.hasPassedUnkeyedTies = false, rowHash{}, rowHash{}, false
 	if p.keyed.rules = p.plainRules; p.hasUnkeyedTies {
 		p.keyed.rules = p.looseRules // It records the ranks.
 	}

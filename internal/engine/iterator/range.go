@@ -108,10 +108,10 @@ func (p *keyedProof) clampKey() {
 	if p.tieCount > 0 || !p.key.HasValue() || p.rules.KeyType != query.Time {
 		return
 	}
-	if first, last := GetTimeKeyRange(p.rules.Ordering.IsDescending); p.key.Compare(first) < 0 {
-		p.key = first
-	} else if p.key.Compare(last) > 0 {
+	if _, last := GetTimeKeyRange(p.rules.Ordering.IsDescending); p.key.Compare(last) > 0 {
 		p.key = LastKey
+	} else if start, exists := p.rules.getRangeStart(p.key); exists {
+		p.key = maxKey(p.key, start)
 	}
 }
 

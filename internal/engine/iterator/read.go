@@ -55,6 +55,8 @@ type ScannedRow struct {
 	// row has no such value, and also if the value cannot be parsed, in which case IsKeyUnreadable is true.
 	Key             Key
 	IsKeyUnreadable bool
+	// IsKeyInherited is true if the row has no key of its own, and Key is that of an earlier row.
+	IsKeyInherited bool
 	// MayRepeat is source.Row.MayRepeat. Such a row without a key reports a gap in a keyset, and belongs to no segment.
 	MayRepeat bool
 	// ContentHash is zero unless the stream has ClassUnordered. It covers a match, or the time of any other row.

@@ -204,7 +204,7 @@ func (s *SourceState) HasRemainingRows() bool { return s.Status == Active && !s.
 
 // GetStart returns the start of the source's stream.
 func (s *SourceState) GetStart() iterator.Start {
-	return iterator.Start{Continuation: s.Continuation, RowCount: s.RowCount - int64(s.RescanCount), Spacing: s.Spacing}
+	return iterator.Start{Continuation: s.Continuation, RowCount: s.RowCount - int64(s.RescanCount), Spacing: s.Spacing, Bound: s.Bound}
 }
 
 // ConsumeBatch moves s, whose RescanCount is zero, past all rows of batch.

@@ -97,7 +97,7 @@ func (m *timeMerge) advance(index int) error {
 	m.state.Turn = index
 	if m.inputs[index].countBufferedRows() > 0 {
 		isLate := m.heads[index].compare(m.state.Watermark) < 0
-		m.deliverRow(index, isLate)
+		m.deliverRow(index, isLate || m.inputs[index].getNextMatch().IsMisplaced())
 		if !isLate {
 			m.state.Watermark = m.heads[index]
 		}
@@ -139,7 +139,7 @@ func (m *timeMerge) seekMatch(index int) {
 	}
 	switch batch := current.batch; {
 	case hasMatch:
-		m.heads[index].Key = m.getMergeKey(index, current.getNextMatch())
+		m.heads[index].Key = current.getNextMatch().Key
 	case batch != nil && batch.RowCount > 0 && batch.LowerBound == m.heads[index].Key:
 	case batch != nil && batch.LowerBound.Compare(m.heads[index].Key) > 0:
 		m.heads[index].Key = batch.LowerBound
@@ -148,18 +148,6 @@ func (m *timeMerge) seekMatch(index int) {
 	}
 	state.Bound, state.MaxBound = m.heads[index].Key, iterator.FirstKey
 	state.HasHead = hasMatch
-}
-
-// getMergeKey returns the key by which match, the next of the source at index, is merged.
-func (m *timeMerge) getMergeKey(index int, match *iterator.Match) iterator.Key {
-	if start := &m.start.Sources[index]; match.LacksKey && !match.IsKeyUnreadable && start.RowCount > 0 {
-		// After a resume without a key, only the bound shows that a row with a time has preceded it.
-		kind := start.Continuation.GetKind()
-		if (kind == iterator.KindKeyless || kind == iterator.KindKeyset) && m.heads[index].Key != iterator.FirstKey {
-			return iterator.LastKey
-		}
-	}
-	return match.GetMergeKey()
 }
 
 // hasArrivedBehind reports whether the next buffered row of the source at index has arrived behind the position. A source that

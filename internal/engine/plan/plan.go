@@ -78,8 +78,8 @@ type Source struct {
 	OmitsStreamFormat bool
 	// IsCurrent is true if the catalog shows that the source is configured as it was planned. It saves the checks of that.
 	IsCurrent bool
-	// HasLostRanges is true if the configuration now forbids the ranges of Method. A token does not hold it.
-	HasLostRanges bool
+	// IsScanned is true if Method has ClassSeekable although the source had no null_keys, because its gateway scans it.
+	IsScanned bool
 	// MaxHintBytes is that of source.PageRequest. A token does not hold it.
 	MaxHintBytes int
 	// MaxConcurrency is set by SetLimits.
@@ -170,6 +170,7 @@ func (p *Plan) selectFields(schema query.Schema) query.Schema {
 // setMethod sets method and the sizes that follow from it for a source with capabilities.
 func (s *Source) setMethod(method iterator.Method, capabilities *source.Capabilities) {
 	s.Method, s.Window = method, selectWindow(capabilities, method)
+	s.IsScanned = isSeekable(method) && !capabilities.AllowsRanges()
 	if method.Class != iterator.ClassSeekable {
 		s.FixedPageSize = capabilities.FixedPageSize
 		if !method.IsAddressable() {

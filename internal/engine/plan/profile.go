@@ -57,6 +57,7 @@ type profileMethod struct {
 	MaxCursorBytes int          `json:"cursor_bytes,omitempty"`
 	MaxIDBytes     int          `json:"id_bytes,omitempty"`
 	CursorHash     uint32       `json:"cursor_hash"`
+	IsScanned      bool         `json:"scanned,omitempty"`
 }
 
 func (m *profileMethod) getMethod() iterator.Method {
@@ -140,7 +141,7 @@ func (p *Profile) addMethods(connector source.Connector, order source.Order) {
 			WalkOrder: order, Order: method.Order, Class: uint8(method.Class), CursorType: uint8(method.CursorType),
 			HasKey: method.HasKey, Field: method.Ordering.Field, IsDescending: method.Ordering.IsDescending,
 			Window: planned.Window, FixedPageSize: planned.FixedPageSize, MaxCursorBytes: planned.MaxCursorBytes,
-			MaxIDBytes: planned.MaxIDBytes, CursorHash: uint32(xxh3.HashString(used.CursorFormat)),
+			MaxIDBytes: planned.MaxIDBytes, CursorHash: uint32(xxh3.HashString(used.CursorFormat)), IsScanned: planned.IsScanned,
 		})
 	}
 }
@@ -235,15 +236,38 @@ func (r *Restorer) RestoreSource(planned *Source, profile *Profile, choice Choic
 	planned.KeyRules = selectKeyRules(profile.HasPreciseTimes)
 	planned.Method, planned.Window, planned.FixedPageSize = method.getMethod(), method.Window, method.FixedPageSize
 	planned.MaxCursorBytes, planned.MaxIDBytes = method.MaxCursorBytes, method.MaxIDBytes
-	planned.FormatHash = r.plan.addSettingHashes(uint64(method.CursorHash), planned, &source.SettingHashes{
-		Common: profile.CommonHash, TimeOrders: profile.TimeOrdersHash,
-		ValueByField: profile.ValueHashes, PushdownByField: profile.PushdownHashes,
-	})
+	planned.IsScanned = method.IsScanned || r.plan.RuleRevision == source.RuleRevisionFormat6 && profile.lacksRanges(method)
+	r.restoreFormatHash(planned, profile, method)
 	planned.restoreFilter(profile, choice)
 	if planned.OmitsStreamFormat = !profile.KeyNeedsStreamFormat; method.WalkOrder != source.OrderSource && isSeekable(planned.Method) {
 		planned.GatewaySettings = profile.GatewaySettings
 	}
 	return true
+}
+
+// lacksRanges reports whether method seeks in a source that had no ranges, which a profile of 0.7.0 does not state. The
+// interleave would have used them.
+func (p *Profile) lacksRanges(method *profileMethod) bool {
+	interleaved := p.findMethod(source.OrderSource, 0)
+	return isSeekable(method.getMethod()) && interleaved != nil && iterator.Class(interleaved.Class) < iterator.ClassSeekable
+}
+
+// restoreFormatHash sets the FormatHash of planned from the settings of profile and the cursor format of method.
+func (r *Restorer) restoreFormatHash(planned *Source, profile *Profile, method *profileMethod) {
+	planned.FormatHash = r.plan.addSettingHashes(uint64(method.CursorHash), planned, &source.SettingHashes{
+		Common: profile.CommonHash, TimeOrders: profile.TimeOrdersHash,
+		ValueByField: profile.ValueHashes, PushdownByField: profile.PushdownHashes,
+	})
+}
+
+// RestorePageSize repeats Plan.AdoptPageSize for planned, which was restored from profile. It takes only the cursor
+// format from resized, and reports whether that has a method of ClassSeekable.
+func (r *Restorer) RestorePageSize(planned *Source, profile, resized *Profile) bool {
+	index := slices.IndexFunc(resized.Methods, func(method profileMethod) bool { return isSeekable(method.getMethod()) })
+	if index >= 0 {
+		r.restoreFormatHash(planned, profile, &resized.Methods[index])
+	}
+	return index >= 0
 }
 
 func (s *Source) restoreFilter(profile *Profile, choice Choice) {

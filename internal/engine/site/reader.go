@@ -262,6 +262,7 @@ func (r *Reader) acceptBatch(frame *Frame) error {
 		r.acceptedFormats = frame.AcceptedFormats
 	}
 	r.start.RowCount += int64(batch.RowCount)
+	r.start.RaiseBound(batch)
 	r.start.NeedsReversal = r.start.NeedsReversal && len(batch.Matches) == 0
 	if batch.Spacing > 0 {
 		r.start.Spacing = batch.Spacing

@@ -111,15 +111,10 @@ func (t *Token) renewInCatalog(index int, candidates []plan.Source) error {
 // at indexes. With a catalog, a source whose new size it lacks keeps its earlier plan, and is then refused as
 // reconfigured.
 func (t *Token) RecordPageSizes(indexes []int) {
-	for _, index := range indexes {
-		if t.catalogPlan == nil {
-			break
-		}
-		planned := t.Plan.Sources[index]
-		if choice, isFound := t.directory.findChoice(t.Plan, &planned); isFound {
-			choice.FilterFlags = t.catalogPlan.sources[index].FilterFlags
-			t.catalogPlan = t.catalogPlan.replaceSource(index, choice)
-		}
+	if t.catalogPlan != nil {
+		t.catalogPlan = t.catalogPlan.adoptPageSizes(slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+			return !t.directory.isCurrent[t.directory.catalog.GetLatest().FindProfile(t.Plan.Sources[index].Name)]
+		}))
 	}
 	t.EncodePlan()
 }

@@ -23,6 +23,8 @@ type catalogSource struct {
 	plan.Choice
 	// revision, unless it is zero, replaces catalogPlan.base for a source that was planned again.
 	revision int
+	// pageSizeRevision, unless it is zero, gives the source its cursor format and nothing else.
+	pageSizeRevision int
 }
 
 // StaleCatalogError refuses to pin sources whose configuration differs from the latest revision of the catalog.
@@ -58,6 +60,16 @@ func (c *catalogPlan) replaceSource(index int, choice plan.Choice) *catalogPlan 
 	return &replaced
 }
 
+// adoptPageSizes returns c with the cursor formats of the sources at indexes taken from the latest revision.
+func (c *catalogPlan) adoptPageSizes(indexes []int) *catalogPlan {
+	replaced := *c
+	replaced.sources = slices.Clone(c.sources)
+	for _, index := range indexes {
+		replaced.sources[index].pageSizeRevision = c.catalog.GetLatest().Number
+	}
+	return &replaced
+}
+
 // encode returns the section of walkPlan. It lists the distinct values of catalogSource, and then one of them, or none,
 // for each member of the base revision. The members are in the order of their shapes, so these values repeat.
 func (c *catalogPlan) encode(walkPlan *plan.Plan) []byte {
@@ -71,7 +83,7 @@ func (c *catalogPlan) encode(walkPlan *plan.Plan) []byte {
 			code = len(values)
 		}
 		memberIndex, _ := c.base.FindMember(walkPlan.Sources[index].Name)
-		codes[memberIndex], lastRevision = code, max(lastRevision, each.revision)
+		codes[memberIndex], lastRevision = code, max(lastRevision, each.revision, each.pageSizeRevision)
 	}
 	buffer := appendInteger(appendPlanHeader(nil, walkPlan), c.base.Number)
 	buffer = appendSection(appendInteger(buffer, lastRevision), c.catalog.GetDigest(lastRevision))
@@ -83,6 +95,11 @@ func (c *catalogPlan) encode(walkPlan *plan.Plan) []byte {
 	}
 	for _, memberIndex := range c.base.ListMembersByShape() {
 		buffer = appendInteger(buffer, codes[memberIndex])
+	}
+	if slices.ContainsFunc(values, func(each catalogSource) bool { return each.pageSizeRevision > 0 }) {
+		for _, each := range values {
+			buffer = appendInteger(buffer, each.pageSizeRevision)
+		}
 	}
 	return compress(buffer)
 }
@@ -109,6 +126,9 @@ func (r *textReader) readCatalogPlan(walkPlan *plan.Plan, directory *Directory) 
 	codes := make([]int, len(decoded.base.GetMembers()))
 	for _, memberIndex := range decoded.base.ListMembersByShape() {
 		codes[memberIndex] = r.readInteger(len(values) + 1)
+	}
+	for index := 0; index < len(values) && r.text != ""; index++ {
+		values[index].pageSizeRevision = r.readInteger(lastRevision + 1)
 	}
 	if parsed := walkPlan.Query; directory.extendQuery != nil {
 		walkPlan.Query = directory.extendQuery(parsed)
@@ -142,6 +162,12 @@ func (c *catalogPlan) restoreSources(
 			return false
 		}
 		planned.Name, planned.IsCurrent, c.sources = member.Name, directory.isCurrent[member.Profile], append(c.sources, each)
+		if each.pageSizeRevision > 0 {
+			resized := c.catalog.GetRevision(each.pageSizeRevision).FindProfile(member.Name)
+			if planned.IsCurrent = false; resized == nil || !restorer.RestorePageSize(planned, member.Profile, resized) {
+				return false
+			}
+		}
 	}
 	return sourceCount > 0
 }

@@ -16,7 +16,7 @@ type Directory struct {
 	// Most walks cover all sources, so their name table is recognized without being decompressed.
 	allNames   []string
 	allEncoded []byte
-	// connectorByName serves the conversion of earlier formats. It may be nil.
+	// connectorByName may be nil.
 	connectorByName map[string]source.Connector
 	// catalog may be nil. staleNames lists, in order, the configured sources whose settings its latest revision lacks.
 	catalog    *catalog.Catalog
@@ -94,6 +94,15 @@ func (d *Directory) WithQueryExtension(extend func(*query.Query) *query.Query) *
 	extended := *d
 	extended.extendQuery = extend
 	return &extended
+}
+
+// mayLackRanges reports whether the source with name is read by its cursors alone, or is not configured.
+func (d *Directory) mayLackRanges(name string) bool {
+	if d == nil || d.connectorByName == nil {
+		return false
+	}
+	connector := d.connectorByName[name]
+	return connector == nil || !new(connector.Capabilities()).AllowsRanges()
 }
 
 func (d *Directory) hasCatalog() bool { return d != nil && d.catalog != nil }

@@ -55,7 +55,8 @@ type keyRange struct {
 	rank int
 }
 
-func newFrontier(walkPlan *plan.Plan, state *merge.State) *frontier {
+func (t *Token) newFrontier(state *merge.State) *frontier {
+	walkPlan := t.Plan
 	f, starts := &frontier{roles: make([]role, len(state.Sources))}, merge.NewFrontier(state, walkPlan.Order)
 	var ranges []keyRange
 	for index := range state.Sources {
@@ -66,9 +67,9 @@ func newFrontier(walkPlan *plan.Plan, state *merge.State) *frontier {
 		case current.Status == merge.Dropped:
 			f.roles[index] = roleDropped
 		case f.roles[index] != roleAhead || !current.HasRemainingRows():
-		// Rows with a time may follow the row without one that has given such a source its bound.
-		case isInProgress, walkPlan.Sources[index].HasLostRanges &&
-			(current.Continuation.Position != "" || current.Bound == iterator.LastKey):
+		// No key says which rows without a time such a source has consumed.
+		case isInProgress, (current.Continuation.Position != "" || current.Bound == iterator.LastKey) &&
+			t.directory.mayLackRanges(walkPlan.Sources[index].Name):
 			f.roles[index] = roleOwn
 		case !starts.IsAhead(index):
 			f.roles[index] = roleOwn
@@ -151,7 +152,7 @@ func (t *Token) allowsFrontier() bool {
 
 // fitFrontier is fit for a token with a frontier. The bounds take the space that the other fields leave.
 func (t *Token) fitFrontier(buffer []byte, state *merge.State) (*fitting, error) {
-	f := &fitting{token: t, state: *state, original: state, payload: buffer, frontier: newFrontier(t.Plan, state)}
+	f := &fitting{token: t, state: *state, original: state, payload: buffer, frontier: t.newFrontier(state)}
 	f.state.HasFrontier = true
 	f.boundsWidth = f.frontier.measureBounds(state, ampleBoundWidth)
 	fits := f.writeFullDetail() || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) ||

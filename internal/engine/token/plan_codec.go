@@ -33,7 +33,7 @@ var sourceColumns = []sourceColumn{
 	{
 		func(s *plan.Source) int {
 			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.Method.CursorType)<<4 |
-				packFlags(s.IsPrefiltered, s.WaitsForSlot, s.KeepsFilteredTurns)<<6
+				packFlags(s.IsPrefiltered, s.WaitsForSlot, s.KeepsFilteredTurns, s.IsScanned)<<6
 		},
 		func(s *plan.Source, value int) {
 			s.FixedPageSize = value&1 != 0
@@ -41,7 +41,7 @@ var sourceColumns = []sourceColumn{
 			s.IsSparse = value&4 != 0
 			s.IsEmpty = value&8 != 0
 			s.Method.CursorType, s.IsPrefiltered = source.CursorType(value>>4&3), value>>6&1 != 0
-			s.WaitsForSlot, s.KeepsFilteredTurns = value>>7&1 != 0, value>>8&1 != 0
+			s.WaitsForSlot, s.KeepsFilteredTurns, s.IsScanned = value>>7&1 != 0, value>>8&1 != 0, value>>9&1 != 0
 		},
 	},
 	newFormatHashColumn(8),

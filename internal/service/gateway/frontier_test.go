@@ -73,3 +73,13 @@ func TestSourceAtAFrontierNoticesOtherSettingsOfItsGateway(t *testing.T) {
 		})
 	}
 }
+
+func TestSourceThatNeverHadNullKeysContinuesAtAFrontier(t *testing.T) {
+	t.Parallel()
+	const text = "source:b custodian:ann"
+	entry := addTimePushdown.Replace(serveCases(t))
+	declared, _ := newFrontierEngine(t, startGateway(t, "", entry+"\nnull_keys: none").entry, nil)
+	scanned, _ := newFrontierEngine(t, startGateway(t, "", entry).entry, nil)
+	expected := newWalk(declared, text, api.OrderOldest, 10).readRows(t, caseCount)
+	assert.Equal(t, expected, newWalk(scanned, text, api.OrderOldest, 10).readRows(t, caseCount))
+}

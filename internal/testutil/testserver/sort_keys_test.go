@@ -36,6 +36,17 @@ func formatRows(format string, values []string) (rows []string) {
 	return rows
 }
 
+// formatLimitRows is formatRows for values, which ascend. The ids rise within each value, and fall from one to the next.
+// Each value has 1 to 3 rows, so that replies end between any two that are shown as the same time.
+func formatLimitRows(format string, shift int, values ...string) (rows []string) {
+	for index, value := range values {
+		for tie := range 1 + (index+shift)%3 {
+			rows = append(rows, fmt.Sprintf(format, 100-10*index+tie, "zebra", value))
+		}
+	}
+	return rows
+}
+
 func TestSortKeysOfPostgreSQL(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartPostgres(t)
@@ -62,10 +73,21 @@ func TestSortKeysOfPostgreSQL(t *testing.T) {
 			`'{"sent": "2024-01-04", "read": ["2024-01-01"]}'`,
 		},
 	}
-	for typeName, values := range valuesByType {
-		table := "of_" + strings.ReplaceAll(typeName, "[]", "_array")
+	const rowFormat = "(%d, '%s', %s)"
+	var tables []string
+	createTable := func(table, typeName string, rows []string) {
 		server.Execute(t, fmt.Sprintf("CREATE TABLE %s (id integer PRIMARY KEY, body text, time %s); "+
-			"INSERT INTO %[1]s VALUES %[3]s", table, typeName, strings.Join(formatRows("(%d, '%s', %s)", values), ", ")))
+			"INSERT INTO %[1]s VALUES %[3]s", table, typeName, strings.Join(rows, ", ")))
+		tables = append(tables, table)
+	}
+	for typeName, values := range valuesByType {
+		createTable("of_"+strings.ReplaceAll(typeName, "[]", "_array"), typeName, formatRows(rowFormat, values))
+	}
+	for shift := range 3 {
+		createTable(fmt.Sprint("limits", shift), "timestamptz", formatLimitRows(rowFormat, shift,
+			"null", "'-infinity'", "'0001-01-01Z'", "'2024-01-02Z'", "'9999-12-31 23:59:59.999999Z'", "'infinity'"))
+	}
+	for _, table := range tables {
 		for _, ordering := range []string{"", "ordered_by: id, "} {
 			t.Run(table+","+ordering, func(t *testing.T) {
 				t.Parallel()
@@ -105,6 +127,10 @@ func TestSortKeysOfOpenSearch(t *testing.T) {
 	createIndex("nanos", `"time": `+nanos, formatRows(plainRow, ordinary))
 	createIndex("default", `"time": {"type": "date", "ignore_malformed": true, "null_value": "2024-01-02"}`,
 		formatRows(plainRow, ordinary))
+	for shift := range 3 {
+		createIndex(fmt.Sprint("limits", shift), `"time": `+date, formatLimitRows(plainRow, shift,
+			`null`, `"-20000-01-01"`, `"-10000-01-01"`, `"2024-01-02"`, `"+10000-01-01"`, `"+20000-01-01"`))
+	}
 	documents := formatRows(plainRow, extremes)
 	createIndex("mixed-1", `"time": `+date, documents[:len(extremes)])
 	createIndex("mixed-2", `"time": `+nanos, documents[len(documents)-len(ordinary):len(documents)-2])
@@ -121,6 +147,7 @@ func TestSortKeysOfOpenSearch(t *testing.T) {
 
 	for _, index := range []string{
 		"date", "nanos", "default", "mixed-*", "nested-date", "nested-nanos", "nested-default", "nested-late",
+		"limits0", "limits1", "limits2",
 	} {
 		t.Run(index, func(t *testing.T) {
 			t.Parallel()

@@ -137,7 +137,7 @@ func (p *position) addHint(converted iterator.Continuation) iterator.Continuatio
 // normalizeKey gives a position among the rows without a time the key of their segment.
 func (p *position) normalizeKey(method *iterator.Method) {
 	// A walk that turned around among those rows reached them through an empty range.
-	_, last := iterator.GetTimeKeyRange(method.Ordering.IsDescending)
+	_, last := iterator.GetLiteralKeyRange(method.Ordering.IsDescending)
 	if method.Order != source.OrderSource && p.tieCount == 0 && p.key.Compare(last) > 0 {
 		p.key, p.hint = iterator.LastKey, nil
 	}

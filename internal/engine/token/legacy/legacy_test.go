@@ -74,7 +74,7 @@ func TestWalkKeepsTheKeyRulesOfItsPosition(t *testing.T) {
 
 func TestRowsWithoutATimeGetTheKeyOfTheirSegment(t *testing.T) {
 	oldest := &iterator.Method{Class: iterator.ClassSeekable, HasKey: true, Order: source.OrderOldest}
-	_, lastTime := iterator.GetTimeKeyRange(false)
+	_, lastTime := iterator.GetLiteralKeyRange(false)
 	for name, testCase := range map[string]struct {
 		stored   position
 		expected iterator.Key

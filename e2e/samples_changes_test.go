@@ -17,7 +17,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // These tests continue walks that a release began over sources which change, expire their cursors, or sort their rows
@@ -210,7 +209,7 @@ func TestSamplesOfChangingSourcesLoseNoRowAndMarkRepeats(t *testing.T) {
 }
 
 func TestAddedNullKeysKeepTheOrderOfAFullTokenThroughAGateway(t *testing.T) {
-	knownbug.Run(t, `FAIL: \S+/null_keys`, func(t *testing.T) { checkChangeSamples(t, "testdata/changes/reordered/*.yaml") })
+	checkChangeSamples(t, "testdata/changes/reordered/*.yaml")
 }
 
 func checkChangeSamples(t *testing.T, pattern string) {

@@ -50,8 +50,8 @@ type passState struct {
 // CatchUp reads the search of known again, yields the rows that known lacks, and adds them to it. That finds a row that
 // has arrived, or that an edit has moved behind the position of a walk. The rows come in no particular order.
 //
-// A new mail is held in memory until the pass ends, since only then can it be told from a moved one. An error ends the
-// iteration, and the next call with the same ledger resumes the pass.
+// A new mail and a changed row are held in memory until the pass ends, since only then can they be told from a moved mail
+// and from another row with the same id. An error ends the iteration, and the next call with the same ledger resumes the pass.
 func (c *Client) CatchUp(ctx context.Context, known *Ledger, options CatchUpOptions) iter.Seq2[*CatchUpBatch, error] {
 	return func(yield func(*CatchUpBatch, error) bool) {
 		if known.state.Pass == nil {
@@ -138,15 +138,19 @@ func (p *catchUpPass) recordSummary(batch *Batch) {
 	p.state.Summary.UnverifiedSources = sortNames(slices.Concat(p.state.UnverifiedSources, p.state.Summary.UnverifiedSources))
 }
 
-func (p *catchUpPass) selectNewRows(rows []api.Row, reportsRepeats bool) (newRows []api.Row) {
+func (p *catchUpPass) selectNewRows(rows []api.Row, isFirstWalk bool) (newRows []api.Row) {
+	observeRow := p.ledger.rows.ObserveInSecondWalk
+	if isFirstWalk {
+		observeRow = p.ledger.rows.ObserveInPass
+	}
 	for _, row := range rows {
-		status := p.ledger.rows.ObserveInPass(p.ledger.rows.IdentifyRow(&row))
-		if status == ledger.StatusRepeated && reportsRepeats {
+		status := observeRow(p.ledger.rows.IdentifyRow(&row))
+		if status == ledger.StatusRepeated && isFirstWalk {
 			p.ledger.reportRepeat(p.server, &row)
 		}
-		row.MayRepeat, row.Late = false, false
+		row.MayRepeat, row.Late = status == ledger.StatusNewVersion, false
 		switch status {
-		case ledger.StatusNew:
+		case ledger.StatusNew, ledger.StatusNewVersion:
 			newRows = append(newRows, row)
 		case ledger.StatusHeld:
 			p.ledger.heldRows = append(p.ledger.heldRows, row)
@@ -165,9 +169,13 @@ func (p *catchUpPass) finish() *CatchUpBatch {
 	}
 	known := p.ledger.rows
 	result := known.FinishPass(searchedNames)
-	rows := slices.DeleteFunc(p.ledger.heldRows, func(row api.Row) bool {
-		return known.GetOutcome(known.IdentifyRow(&row)).IsMovedHere
-	})
+	var rows []api.Row
+	for _, row := range p.ledger.heldRows {
+		if outcome := known.GetOutcome(known.IdentifyRow(&row)); !outcome.IsKnownRow() {
+			row.MayRepeat = outcome.HasOtherVersion
+			rows = append(rows, row)
+		}
+	}
 	p.ledger.heldRows, p.ledger.state.Pass = nil, nil
 	return &CatchUpBatch{Rows: rows, Result: &CatchUpResult{
 		AddedRowCount: p.state.AddedRowCount + int64(len(rows)), MissingRowCounts: result.MissingRowCounts,

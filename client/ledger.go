@@ -24,12 +24,13 @@ var (
 // Ledger remembers the rows that one search has delivered. It holds hashes and no content, in at most 32 bytes for each
 // row. It serves one iteration at a time.
 //
-// Two rows are the same if their source and id are equal, and for mail their UIDVALIDITY. An edited row is thus the
-// same row. Once a source has been reconfigured, its ids may name other records, so its rows must also be equal.
+// A walk drops a row only if its source, its id and its fields repeat, of which a mail needs only the UIDVALIDITY and
+// the header. A row that repeats an id with other fields has MayRepeat. CatchUp takes an edited row for the known one,
+// unless its source has been reconfigured, so that its ids may name other records.
 type Ledger struct {
 	rows  *ledger.Ledger
 	state ledgerState
-	// heldRows are the new mails of an unfinished pass that may turn out to be moved ones.
+	// heldRows are the rows of an unfinished pass that may turn out to be moved or edited ones.
 	heldRows []api.Row
 }
 
@@ -52,7 +53,7 @@ type ledgerState struct {
 
 // NewLedger returns an empty ledger for the Query, Sources and Order of search.
 func NewLedger(search api.SearchRequest) *Ledger {
-	return &Ledger{rows: ledger.NewPersistent(), state: ledgerState{
+	return &Ledger{rows: ledger.New(), state: ledgerState{
 		Query: search.Query, Sources: sortNames(search.Sources), Order: cmp.Or(search.Order, api.OrderInterleave),
 	}}
 }
@@ -72,7 +73,7 @@ func ReadLedger(reader io.Reader, search api.SearchRequest) (_ *Ledger, err erro
 }
 
 // Save writes the ledger with a checksum. Call it once the rows that it has delivered are stored. An unfinished pass
-// of CatchUp resumes from the result, unless it is holding mail: it then starts again, and still repeats no row.
+// of CatchUp resumes from the result, unless it is holding rows: it then starts again, and still repeats no row.
 func (l *Ledger) Save(writer io.Writer) error {
 	state := l.state
 	if len(l.heldRows) > 0 {

@@ -93,8 +93,8 @@ func TestRowThatWasNotYieldedIsNotInTheLedger(t *testing.T) {
 	assert.Equal(t, []string{"1", "2"}, ids)
 }
 
-func TestRestartRepeatsNoRowUnlessAReconfiguredSourceHasAnotherUnderItsID(t *testing.T) {
-	for code, expected := range map[api.SourceCode][]string{api.SourceChanged: {"3"}, api.SourceReconfigured: {"1", "3"}} {
+func TestRestartRepeatsNoRowAndKeepsAnotherUnderAKnownID(t *testing.T) {
+	for code, expected := range map[api.SourceCode][]string{api.SourceChanged: {"1", "3"}, api.SourceReconfigured: {"1", "3"}} {
 		handler, known := apitest.NewHandler(4), client.NewLedger(zebraRequest)
 		server := newClient(t, handler, client.Options{MaxAttempts: 1})
 		handler.Intercept(nil, apitest.Reply(newSourceProblem(code)))
@@ -161,5 +161,30 @@ func TestInterruptedPassResumesAndHoldsNewMailUntilItsEnd(t *testing.T) {
 		assert.Equal(t, map[string]int64{"mail": 1}, result.MissingRowCounts)
 		assert.EqualValues(t, 1, result.MovedRowCount)
 		assert.Equal(t, []bool{false, false, true}, []bool{known.IsMissing(stored[0]), known.IsMissing(stored[1]), known.IsMissing(stored[2])})
+	}
+}
+
+func TestRowsThatShareAnIDAreAllDelivered(t *testing.T) {
+	newRow := func(text string) api.Row {
+		return api.Row{Source: "mail", ID: "1", Fields: fmt.Appendf(nil, `{"text":%q}`, text)}
+	}
+	markRow := func(row api.Row) api.Row { row.MayRepeat = true; return row }
+	handler, known := apitest.NewHandler(0), client.NewLedger(zebraRequest)
+	handler.Rows = []api.Row{newRow("a"), newRow("b"), newRow("a"), newRow("b")}
+	server := newClient(t, summarizeSources(handler), client.Options{})
+	for _, each := range []*client.Client{server, server.WithLedger(known)} {
+		rows, err := collectExport(t.Context(), each)
+		require.NoError(t, err)
+		assert.Equal(t, []api.Row{newRow("a"), markRow(newRow("b"))}, rows)
+	}
+	handler.Rows = []api.Row{newRow("c"), newRow("b"), newRow("a")}
+	for _, expected := range [][]api.Row{{markRow(newRow("c"))}, nil} {
+		var added []api.Row
+		for batch, err := range server.CatchUp(t.Context(), known, client.CatchUpOptions{}) {
+			require.NoError(t, err)
+			added = append(added, batch.Rows...)
+		}
+		assert.Equal(t, expected, added)
+		known = saveAndRead(t, known)
 	}
 }

@@ -54,6 +54,8 @@ func (f *repeatFilter) acceptRow(row *api.Row) bool {
 		return false
 	case ledger.StatusNew:
 		row.MayRepeat = row.MayRepeat && (!f.ledger.state.IsFromStart || !identity.HasStableID())
+	case ledger.StatusNewVersion:
+		row.MayRepeat = true
 	default:
 	}
 	return true

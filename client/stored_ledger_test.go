@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,7 +32,7 @@ func TestStoredLedgerContinuesItsPass(t *testing.T) {
 	known, err := client.ReadLedger(file, zebraRequest)
 	require.NoError(t, err)
 	handler := apitest.NewHandler(0)
-	handler.Rows = append(storedLedgerRows[:3:3],
+	handler.Rows = append(slices.Clone(storedLedgerRows[:3]),
 		api.Row{Source: "chat", ID: "edited", Fields: []byte(`{"text":"zebra again"}`)},
 		api.Row{Source: "mail", ID: "target", Fields: storedLedgerRows[4].Fields},
 		api.Row{Source: "chat", ID: "new", Fields: []byte("{}")})

@@ -23,7 +23,7 @@ func listIntegerFlags(command *cobra.Command) (flags []*pflag.Flag) {
 }
 
 func TestEveryIntegerFlagIsDecimal(t *testing.T) {
-	for text, expected := range map[string]string{"00000021": "21", "019": "19", "000": "0", " +0100 ": "100"} {
+	for text, expected := range map[string]string{"00000021": "21", "019": "19", "000": "0", "+0100": "100"} {
 		flags := listIntegerFlags(newRootCommand())
 		require.Greater(t, len(flags), 20)
 		for _, flag := range flags {

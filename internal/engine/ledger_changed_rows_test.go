@@ -33,14 +33,19 @@ func TestCatchUpDeliversARowWhoseTimeIsEditedToPrecedeThePosition(t *testing.T) 
 	walk.requireEachRowOnce(formatRowNames("a", 1, 2, 3))
 }
 
-func TestLedgerDropsAConsumedRowWhoseTimeIsEditedToFollowThePosition(t *testing.T) {
+func TestLedgerMarksAConsumedRowWhoseTimeIsEditedToFollowThePosition(t *testing.T) {
 	listed := newListSource(pushedTimeField)
 	listed.rows = []string{formatTimedRow(1, 1), formatTimedRow(2, 2), formatTimedRow(3, 3)}
 	walk := newLedgerWalk(t, newListEngine(t, listed), api.SearchRequest{Query: "*"})
 	walk.readPage(2)
 	listed.update(func() { listed.rows = []string{formatTimedRow(2, 2), formatTimedRow(3, 3), formatTimedRow(1, 4)} })
 	walk.readToEnd(2)
-	assert.Zero(t, walk.requireEachRowOnce(formatRowNames("a", 1, 2, 3)).AddedRowCount)
+	result := walk.catchUp()
+	assert.Empty(t, result.MissingRowCounts)
+	require.Equal(t, formatRowNames("a", 1, 2, 3, 1), listRowNames(walk.rows))
+	for index, row := range walk.rows {
+		assert.Equal(t, index == 3, row.MayRepeat, index)
+	}
 }
 
 func TestCatchUpDeliversARowInsertedAheadInAFinishedSource(t *testing.T) {

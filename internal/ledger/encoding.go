@@ -41,7 +41,7 @@ type storedTable struct {
 	IsPartlyRead bool   `json:"partly_read,omitempty"`
 }
 
-// Write stores a ledger from NewPersistent or Read, and metadata as JSON.
+// Write stores the ledger, and metadata as JSON.
 func (l *Ledger) Write(writer io.Writer, metadata any) (err error) {
 	header := storedHeader{Salt: l.salt[:]}
 	if header.Metadata, err = json.Marshal(metadata); err != nil {
@@ -88,7 +88,7 @@ func Read(reader io.Reader, metadata any) (*Ledger, error) {
 		return nil, errors.Join(fmt.Errorf("%w: its header is unreadable", ErrDamaged), err)
 	}
 	digest.Write(line)
-	loaded := &Ledger{salt: [saltBytes]byte(header.Salt), isPersistent: true, tableBySource: map[string]*table{}}
+	loaded := &Ledger{salt: [saltBytes]byte(header.Salt), tableBySource: map[string]*table{}}
 	for _, stored := range header.Tables {
 		if err := loaded.getTable(stored.Source).readEntries(hashed, stored); err != nil {
 			return nil, fmt.Errorf("%w: the entries of source %q: %w", ErrDamaged, stored.Source, err)

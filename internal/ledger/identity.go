@@ -17,6 +17,8 @@ const (
 	custodianField = "custodian"
 	// unsearchableField is query.UnsearchablePartsField, whose package the client does not import.
 	unsearchableField = "unsearchable_parts"
+	// unsearchedField is query.UnsearchedFieldsMember.
+	unsearchedField = "unsearched_fields"
 	// unservedPartitionID ends the id of the row that stands for a partition of a REST source.
 	unservedPartitionID = "unsearchable"
 )
@@ -28,9 +30,6 @@ var (
 	fallbackHeaderFields = []string{"time", "from", "subject"}
 	// messageContentFields distinguishes messages that share their headerFields. A move changes none of them.
 	messageContentFields = []string{"from", "subject", "to", "cc", "text", "attachments"}
-
-	uidValidityName  = []byte(strconv.Quote(api.UIDValidityField))
-	unsearchableName = []byte(strconv.Quote(unsearchableField))
 )
 
 // Fields gives the JSON text of a row's fields.
@@ -51,22 +50,20 @@ type Identity struct {
 	entry
 	// isRefusedContainer is true if the row stands for a folder or a mailbox whose messages the walk lacks.
 	isRefusedContainer bool
+	// lacksHeader is true if the source has withheld the fields that identify a message.
+	lacksHeader bool
 }
 
 // IsMail reports whether the row has a UIDVALIDITY, so that a move gives it another id.
 func (i Identity) IsMail() bool { return i.uidValidity != 0 }
 
 // HasStableID reports whether StatusNew proves that the ledger has the row under no other id either.
-func (i Identity) HasStableID() bool { return !i.IsMail() && !i.table.isRescoped }
+func (i Identity) HasStableID() bool {
+	return !i.IsMail() && !i.table.isRescoped && !i.table.hasRepeatedID
+}
 
 // IdentifyRow returns the identity of a row as the API returns it.
 func (l *Ledger) IdentifyRow(row *api.Row) Identity {
-	rows := l.getTable(row.Source)
-	needsFields := l.isPersistent || rows.isRescoped || rows.hasMail ||
-		bytes.Contains(row.Fields, uidValidityName) || bytes.Contains(row.Fields, unsearchableName)
-	if !needsFields {
-		return Identity{table: rows, entry: entry{id: l.hashID(row.ID)}}
-	}
 	if _, err := l.parsed.ParseFields(row.Fields); err != nil {
 		l.parsed.Members = nil // Fields that are no object identify nothing.
 	}
@@ -81,11 +78,11 @@ func (l *Ledger) Identify(sourceName, id string, fields Fields) Identity {
 	if record.FormatValue(fields.GetValue(messageIDField)) != "" {
 		row.flags, names = flagHasMessageID, headerFields
 	}
+	row.lacksHeader = row.flags&flagHasMessageID == 0 && bytes.Contains(fields.GetValue(unsearchedField), []byte(`"subject"`))
 	row.header = l.hashFields(fields, getMailbox(fields), names)
-	switch {
-	case row.IsMail() || row.flags&flagHasMessageID != 0:
+	if row.IsMail() || row.flags&flagHasMessageID != 0 {
 		row.content = l.hashFields(fields, nil, messageContentFields)
-	case l.isPersistent || row.table.isRescoped:
+	} else {
 		row.content = l.hashAllFields(fields)
 	}
 	return row

@@ -18,9 +18,7 @@ const saltBytes = 16
 // concurrent use.
 type Ledger struct {
 	// salt is secret from the sources, so nobody can choose two ids with one hash.
-	salt [saltBytes]byte
-	// isPersistent is true if MarkRescoped may follow the rows of its source, so that every row needs a content hash.
-	isPersistent  bool
+	salt          [saltBytes]byte
 	tableBySource map[string]*table
 
 	// The rest is working memory.
@@ -28,17 +26,10 @@ type Ledger struct {
 	buffer []byte
 }
 
-// New returns an empty ledger. MarkRescoped must precede the rows of its source.
+// New returns an empty ledger.
 func New() *Ledger {
 	created := &Ledger{tableBySource: map[string]*table{}}
 	_, _ = rand.Read(created.salt[:]) // It cannot fail.
-	return created
-}
-
-// NewPersistent returns an empty ledger that accepts MarkRescoped at any time. It parses every row.
-func NewPersistent() *Ledger {
-	created := New()
-	created.isPersistent = true
 	return created
 }
 
@@ -78,18 +69,26 @@ const (
 	StatusKnown
 	// StatusRepeated means that the present walk had seen the row.
 	StatusRepeated
-	// StatusHeld means that the ledger lacked the row, which may be a known mail under a new id. FinishPass decides.
+	// StatusHeld means that the ledger lacked the row, which may be a known mail under a new id, or the edit of a known row.
+	// FinishPass decides.
 	StatusHeld
+	// StatusNewVersion means that the present walk had seen the id with other fields. That row may have been edited, or may be
+	// another one, so the caller keeps both and marks this one as a possible repeat.
+	StatusNewVersion
 )
 
 // Observe records that the present walk has seen row. It never returns StatusHeld.
 func (l *Ledger) Observe(row Identity) Status {
-	_, found := row.table.find(&row.entry)
+	_, found := row.table.find(&row)
 	switch {
 	case found == nil:
+		status := StatusNew
+		if row.table.findVersion(&row.entry, true) != nil {
+			status, row.table.hasRepeatedID = StatusNewVersion, true
+		}
 		row.flags |= flagSeen
 		row.table.appendEntry(row.entry)
-		return StatusNew
+		return status
 	case found.flags&flagSeen != 0:
 		return StatusRepeated
 	default:
@@ -101,7 +100,7 @@ func (l *Ledger) Observe(row Identity) Status {
 // Add records a row of an earlier walk. Each call appends an entry, also for a row that the ledger has, so that the
 // indexes of a PassState do not depend on which rows match.
 func (l *Ledger) Add(row Identity) {
-	if _, found := row.table.find(&row.entry); found != nil {
+	if _, found := row.table.find(&row); found != nil {
 		row.flags |= flagRetired
 	}
 	row.table.appendEntry(row.entry)
@@ -109,7 +108,7 @@ func (l *Ledger) Add(row Identity) {
 
 // Contains reports whether the ledger has row.
 func (l *Ledger) Contains(row Identity) bool {
-	_, found := row.table.find(&row.entry)
+	_, found := row.table.find(&row)
 	return found != nil
 }
 
@@ -118,13 +117,16 @@ func (l *Ledger) BeginWalk() {
 	for _, rows := range l.tableBySource {
 		rows.unseenCount, rows.isPartlyRead, rows.targetByMovedIndex = 0, false, nil
 		for _, each := range rows.iterateEntries() {
-			if each.flags&(flagHeld|flagMovedAway) != 0 {
+			if each.flags&(flagHeld|flagMovedAway|flagEdit) != 0 {
 				each.flags |= flagRetired
 			}
 			each.flags &= flagRetired | flagHasMessageID | flagMissing
 			if each.isUnseen() {
 				rows.unseenCount++
 			}
+		}
+		if rows.unseenCount < rows.entryCount {
+			rows.removeRetiredEntries()
 		}
 	}
 }

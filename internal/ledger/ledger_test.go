@@ -32,7 +32,7 @@ func (s *passScenario) runPass(known *Ledger) (added, missing []int, _ PassResul
 	known.BeginWalk()
 	added, missing = []int{}, []int{}
 	for index := range s.Pass {
-		if status := known.ObserveInPass(known.IdentifyRow(&s.Pass[index])); status == StatusNew || status == StatusHeld {
+		if status := known.ObserveInPass(known.IdentifyRow(&s.Pass[index])); status != StatusKnown && status != StatusRepeated {
 			added = append(added, index)
 		}
 	}
@@ -44,8 +44,8 @@ func (s *passScenario) runPass(known *Ledger) (added, missing []int, _ PassResul
 			missing = append(missing, index)
 		}
 	}
-	isMovedHere := func(index int) bool { return known.GetOutcome(known.IdentifyRow(&s.Pass[index])).IsMovedHere }
-	return slices.DeleteFunc(added, isMovedHere), missing, result
+	isKnownRow := func(index int) bool { return known.GetOutcome(known.IdentifyRow(&s.Pass[index])).IsKnownRow() }
+	return slices.DeleteFunc(added, isKnownRow), missing, result
 }
 
 func TestPassAddsAndMissesTheRightRows(t *testing.T) {
@@ -55,7 +55,7 @@ func TestPassAddsAndMissesTheRightRows(t *testing.T) {
 	require.NoError(t, json.Unmarshal(content, &scenarios))
 	for _, scenario := range scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
-			known := NewPersistent()
+			known := New()
 			for index := range scenario.Stored {
 				known.Add(known.IdentifyRow(&scenario.Stored[index]))
 			}
@@ -114,7 +114,7 @@ func TestMillionRowsTakeAtMost32Megabytes(t *testing.T) {
 		for index := range sourceCount {
 			names = append(names, fmt.Sprint("mail-", index))
 		}
-		initialBytes, known := measureHeap(), NewPersistent()
+		initialBytes, known := measureHeap(), New()
 		for index := range rowCount {
 			known.Add(known.IdentifyRow(newMail(names[index%sourceCount], index, index)))
 		}
@@ -129,7 +129,7 @@ func TestMillionRowsTakeAtMost32Megabytes(t *testing.T) {
 }
 
 func encodeSample(t testing.TB) []byte {
-	known := NewPersistent()
+	known := New()
 	for index := range 5 {
 		known.Add(known.IdentifyRow(newMail("mail", index, index)))
 	}
@@ -161,4 +161,17 @@ func FuzzRead(f *testing.F) {
 			assert.Equal(t, loaded.GetPassState(), storeAndLoad(t, loaded).GetPassState())
 		}
 	})
+}
+
+func TestPassesOverAnEditedRowDoNotGrowTheLedger(t *testing.T) {
+	known := New()
+	scenario := passScenario{Stored: []api.Row{{Source: "cases", ID: "1", Fields: []byte(`{"views":0}`)}}}
+	known.Add(known.IdentifyRow(&scenario.Stored[0]))
+	for viewCount := range 10 {
+		scenario.Pass = []api.Row{{Source: "cases", ID: "1", Fields: fmt.Appendf(nil, `{"views":%d}`, viewCount)}}
+		added, missing, _ := scenario.runPass(known)
+		require.Empty(t, slices.Concat(added, missing))
+		assert.Equal(t, StatusRepeated, known.ObserveInSecondWalk(known.IdentifyRow(&api.Row{Source: "cases", ID: "1", Fields: []byte(`{"views":99}`)})))
+	}
+	assert.Equal(t, 2, known.getTable("cases").entryCount)
 }

@@ -8,18 +8,26 @@ import (
 )
 
 // ObserveInPass is Observe for a walk that FinishPass will end. It holds a new mail while a known row of its source is
-// unseen.
+// unseen, and any other new row while a known row with its id is.
 func (l *Ledger) ObserveInPass(row Identity) Status {
 	row.table.isPartlyRead = row.table.isPartlyRead || row.isRefusedContainer
-	canBeMoved := row.IsMail() && row.table.unseenCount > 0
-	if canBeMoved {
+	isUndecided := row.IsMail() && row.table.unseenCount > 0 || row.table.findVersion(&row.entry, false) != nil
+	if isUndecided {
 		row.flags |= flagHeld
 	}
 	status := l.Observe(row)
-	if status == StatusNew && canBeMoved {
+	if isUndecided && (status == StatusNew || status == StatusNewVersion) {
 		return StatusHeld
 	}
 	return status
+}
+
+// ObserveInSecondWalk is ObserveInPass for a walk that repeats the ids of the first one, whose rows may have been edited since.
+func (l *Ledger) ObserveInSecondWalk(row Identity) Status {
+	if _, found := row.table.find(&row); found == nil && row.table.findVersion(&row.entry, true) != nil {
+		return StatusRepeated
+	}
+	return l.ObserveInPass(row)
 }
 
 // PassResult describes the rows that a pass did not find under their ids.
@@ -38,6 +46,7 @@ func (l *Ledger) FinishPass(searchedSources []string) PassResult {
 	for _, name := range slices.Sorted(maps.Keys(l.tableBySource)) {
 		rows := l.tableBySource[name]
 		isChecked := slices.Contains(searchedSources, name) && !rows.isPartlyRead
+		rows.pairEdits()
 		if isChecked {
 			rows.pairMoves()
 			result.MovedRowCount += int64(len(rows.targetByMovedIndex))
@@ -46,13 +55,27 @@ func (l *Ledger) FinishPass(searchedSources []string) PassResult {
 		}
 		for _, each := range rows.iterateEntries() {
 			each.flags &^= flagHeld | flagMissing
-			if isChecked && each.isUnseen() && each.flags&flagMovedAway == 0 {
+			if isChecked && each.isUnseen() && each.flags&flagMovedAway == 0 && rows.findVersion(each, true) == nil {
 				each.flags |= flagMissing
 				result.MissingRowCounts[name]++
 			}
 		}
 	}
 	return result
+}
+
+// pairEdits pairs the held entries that are no mail with the unseen entries of their ids, one to one. None of them stays held.
+func (t *table) pairEdits() {
+	for _, each := range t.iterateEntries() {
+		if each.flags&flagHeld == 0 || each.uidValidity != 0 {
+			continue
+		}
+		each.flags &^= flagHeld
+		if edited := t.findVersion(each, false); edited != nil {
+			t.markSeen(edited)
+			each.flags |= flagEdit
+		}
+	}
 }
 
 // pairMoves pairs held and unseen entries with equal fingerprints one to one, each in the order of their addition.
@@ -102,19 +125,29 @@ type Outcome struct {
 	IsMovedAway, IsMovedHere bool
 	// MoveID is equal for the two ids of one move, and unique within their source.
 	MoveID uint32
+	// IsEdit is true for a held row that is the edit of a known one.
+	IsEdit bool
+	// HasOtherVersion is true if the pass has seen another row with the same id.
+	HasOtherVersion bool
 }
+
+// IsKnownRow reports whether a held row has turned out to be one that the ledger had.
+func (o Outcome) IsKnownRow() bool { return o.IsMovedHere || o.IsEdit }
 
 // GetOutcome is valid from FinishPass on. The moves are valid only until the next BeginWalk.
 func (l *Ledger) GetOutcome(row Identity) Outcome {
-	switch index, found := row.table.find(&row.entry); {
+	switch index, found := row.table.find(&row); {
 	case found == nil:
-		return Outcome{}
+		other := row.table.findVersion(&row.entry, false)
+		return Outcome{IsMissing: other != nil && other.flags&flagMissing != 0}
 	case found.flags&flagMovedAway != 0:
 		return Outcome{IsMovedAway: true, MoveID: row.table.targetByMovedIndex[index]}
 	case found.flags&flagMovedHere != 0:
 		return Outcome{IsMovedHere: true, MoveID: index}
 	default:
-		return Outcome{IsMissing: found.flags&flagMissing != 0}
+		return Outcome{
+			IsMissing: found.flags&flagMissing != 0, IsEdit: found.flags&flagEdit != 0, HasOtherVersion: row.table.findVersion(found, true) != nil,
+		}
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// flagMovedAway and flagMovedHere mark the two ids of a mail that the last pass has paired.
 	flagMovedAway
 	flagMovedHere
+	// flagEdit marks a held row that the last pass has taken for the edit of a known one.
+	flagEdit
 )
 
 // entry takes 24 bytes.
@@ -53,7 +55,9 @@ type table struct {
 	indexMask uint32
 
 	entryCount, unseenCount int
-	hasMail, isRescoped     bool
+	isRescoped              bool
+	// hasRepeatedID is true once Observe has returned StatusNewVersion.
+	hasRepeatedID bool
 	// isPartlyRead is true if the present walk has met a folder or a mailbox that the server has refused.
 	isPartlyRead bool
 	// targetByMovedIndex maps the index of each entry with flagMovedAway to that of its entry with flagMovedHere.
@@ -80,16 +84,16 @@ func (t *table) locate(id *idHash) (slotIndex int, tag uint32) {
 	return slotIndex, binary.LittleEndian.Uint32(id[4:]) &^ t.indexMask
 }
 
-// find returns the entry of row and its index, or nil.
-func (t *table) find(row *entry) (uint32, *entry) {
+// findByID returns the first entry with id that is not retired and that isSelected accepts, and its index, or nil.
+func (t *table) findByID(id *idHash, isSelected func(*entry) bool) (uint32, *entry) {
 	if t.entryCount == 0 {
 		return 0, nil
 	}
-	slotIndex, tag := t.locate(&row.id)
+	slotIndex, tag := t.locate(id)
 	for ; t.slots[slotIndex] != 0; slotIndex = (slotIndex + 1) % len(t.slots) {
 		if slot := t.slots[slotIndex]; slot&^t.indexMask == tag {
 			index := slot&t.indexMask - 1
-			if stored := t.getEntry(index); t.isSameRow(stored, row) {
+			if stored := t.getEntry(index); stored.id == *id && stored.flags&flagRetired == 0 && isSelected(stored) {
 				return index, stored
 			}
 		}
@@ -97,22 +101,52 @@ func (t *table) find(row *entry) (uint32, *entry) {
 	return 0, nil
 }
 
-func (t *table) isSameRow(stored, row *entry) bool {
+// find returns the entry of row and its index, or nil.
+func (t *table) find(row *Identity) (uint32, *entry) {
+	return t.findByID(&row.id, func(stored *entry) bool { return t.isSameRow(stored, row) })
+}
+
+// isSameRow compares two rows with one id.
+func (t *table) isSameRow(stored *entry, row *Identity) bool {
 	haveUIDValidity := stored.uidValidity != 0 && row.uidValidity != 0
 	haveMessageID := stored.flags&row.flags&flagHasMessageID != 0
 	switch {
-	case stored.id != row.id || stored.flags&flagRetired != 0:
-		return false
 	case haveUIDValidity && stored.uidValidity != row.uidValidity:
 		return false
 	case t.isRescoped:
 		return stored.header == row.header && (haveMessageID || stored.content == row.content)
 	case stored.uidValidity == 0 && row.uidValidity == 0:
-		return true
-	case haveUIDValidity && !haveMessageID: // A server can withhold the header of a message for a while.
+		return stored.getFingerprint() == row.getFingerprint()
+	case haveUIDValidity && row.lacksHeader: // A server can withhold the header of a message for a while.
 		return true
 	default: // A folder that is restored from a backup reuses its UIDs, with or without a new UIDVALIDITY.
 		return stored.header == row.header
+	}
+}
+
+// findVersion returns another entry with the id of row whose flagSeen is isSeen, or nil. The two are versions of an edited row, or
+// rows of a source whose ids are not unique. A mail is never edited, and in a rescoped source an id proves nothing.
+func (t *table) findVersion(row *entry, isSeen bool) *entry {
+	if t.isRescoped || row.uidValidity != 0 {
+		return nil
+	}
+	_, found := t.findByID(&row.id, func(stored *entry) bool {
+		return stored != row && stored.uidValidity == 0 && stored.isUnseen() != isSeen
+	})
+	return found
+}
+
+// removeRetiredEntries changes the indexes of the others.
+func (t *table) removeRetiredEntries() {
+	chunks := t.chunks
+	t.chunks, t.slots, t.entryCount, t.unseenCount = nil, nil, 0, 0
+	for index, chunk := range chunks {
+		chunks[index] = nil // The collector may free it before the next one is copied.
+		for _, each := range chunk {
+			if each.flags&flagRetired == 0 {
+				t.appendEntry(each)
+			}
+		}
 	}
 }
 
@@ -129,7 +163,6 @@ func (t *table) appendEntry(added entry) {
 	lastChunk := &t.chunks[len(t.chunks)-1]
 	*lastChunk = append(*lastChunk, added)
 	t.entryCount++
-	t.hasMail = t.hasMail || added.uidValidity != 0
 	if added.isUnseen() {
 		t.unseenCount++
 	}

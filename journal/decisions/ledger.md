@@ -34,6 +34,10 @@ Identity under one id uses only the header, since releases extract text differen
 
 **A reconfigured source may reuse ids.** Its rows match only if their fields do. An edit then counts as one added and one missing row, which is the safe error.
 
+**Within one walk, an id proves nothing.** A row that repeats an id with other fields is kept and marked, since an edit cannot be told from a source whose ids are not
+unique or were redefined. A pass holds such a row to its end: if the known row has come too, it is another row, and otherwise an edit. Deciding at once would lose a new row
+that precedes the known one, and appending every edit would append a whole source after a release that extracts text better.
+
 **An unmarked repeat is a warning.** An edited time and a cursor that leads back look alike at their first repeat, so a refusal would stop healthy sources. The engine still refuses the loop later.
 
 **The second access path.** A pass is an interleave. That reads a seekable source by the same ranges as a time order, so it missed the same rows as the export. A second walk therefore
@@ -61,4 +65,5 @@ One catch-up of an `interleave` of the same rows, with its second walk, took 44 
 
 - A bare HTTP client, and `fedsearch search`, have no ledger.
 - A delivered mail that is moved ahead of the position comes again under its new id. Until the walk ends, that equals a copy. A later pass counts the old id as missing, which equals a deleted copy.
-- Two different rows with one id are one row. The warning names their source.
+- The pages of the web page, unlike its export, take two rows with one id for one. They say that they have left a row out.
+- A pass takes other records with the same ids and scope for edits.

@@ -17,7 +17,7 @@ import (
 //
 //  1. It reads the search like an export, but writes only the rows that the output lacks, and writes them to a spool.
 //     The output and its manifest stay valid.
-//  2. It pairs the moved mails, and appends the other rows of the spool to the output. A rerun repeats this whole.
+//  2. It pairs the moved mails and the edited rows, and appends the other rows of the spool to the output. A rerun repeats this whole.
 //  3. It writes the derived files and the manifest, and removes the spool and then the checkpoint.
 
 const spoolSuffix = ".catch-up.partial"

@@ -83,7 +83,7 @@ func (e *exporter) appendSpool(ctx context.Context, outputDigest hash.Hash) erro
 	return e.saveCheckpoint()
 }
 
-// appendRows appends the rows of the spool to the base, except moved mails. It sets the manifest's content and row counts.
+// appendRows appends the rows of the spool to the base, except moved mails and edits. It sets the manifest's content and row counts.
 func (a *passAppender) appendRows(outputDigest hash.Hash) error {
 	encodeRow, err := a.newRowEncoder()
 	if err != nil {
@@ -99,11 +99,14 @@ func (a *passAppender) appendRows(outputDigest hash.Hash) error {
 		if err != nil {
 			return err
 		}
-		if outcome := a.ledger.GetOutcome(stored.identify(a.ledger)); outcome.IsMovedHere {
+		outcome := a.ledger.GetOutcome(stored.identify(a.ledger))
+		if outcome.IsMovedHere {
 			a.targetByMove[moveKey{stored.Source, outcome.MoveID}] = stored.RecordReference
+		}
+		if outcome.IsKnownRow() {
 			continue
 		}
-		row := api.Row{Source: stored.Source, ID: stored.ID, Fields: stored.fieldsText, Late: a.state.Order != api.OrderInterleave}
+		row := api.Row{Source: stored.Source, ID: stored.ID, Fields: stored.fieldsText, Late: a.state.Order != api.OrderInterleave, MayRepeat: outcome.HasOtherVersion}
 		if a.buffer, err = encodeRow(a.buffer[:0], row); err != nil {
 			return err
 		}

@@ -121,8 +121,8 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 	}
 	// isDiscarded is true if the output is new, or the user has deleted or emptied it to start again.
 	isDiscarded := info.Size() == 0 && (isOutputCreated || manifest == nil || manifest.ByteCount > 0)
-	if saved != nil && saved.Pass == nil && !isDiscarded && e.supersedesCheckpoint(manifest, saved.Content, info.Size()) {
-		saved = nil
+	if !isDiscarded {
+		saved = e.selectCheckpoint(saved, manifest, info.Size())
 	}
 	switch {
 	case !info.Mode().IsRegular():
@@ -140,12 +140,25 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 		return nil, e.refuseOutput("already exists and has no checkpoint or manifest")
 	case info.Size() != manifest.ByteCount:
 		return nil, e.refuseOutput("has changed since it was exported")
+	default:
+		return manifest, e.openFinishedOutput(manifest, search)
 	}
-	if err := e.verifyOutput(manifest.Search, search, manifest.Content); err != nil {
-		return nil, err
+}
+
+// selectCheckpoint returns saved, or nil if manifest supersedes it. resumePass compares the checkpoint of a pass.
+func (e *exporter) selectCheckpoint(saved *checkpoint, manifest *Manifest, outputBytes int64) *checkpoint {
+	if saved != nil && saved.Pass == nil && e.supersedesCheckpoint(manifest, saved.Content, outputBytes) {
+		return nil
 	}
-	e.removeSupersededCheckpoint()
-	return manifest, nil
+	return saved
+}
+
+func (e *exporter) openFinishedOutput(manifest *Manifest, search Search) error {
+	err := e.verifyOutput(manifest.Search, search, manifest.Content)
+	if err == nil {
+		e.removeSupersededCheckpoint()
+	}
+	return err
 }
 
 // supersedesCheckpoint reports whether manifest, which may be nil, describes more of the output than a checkpoint with saved does, or as

@@ -155,6 +155,9 @@ func TestRerunRestartsASourceOncePerLostPosition(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 20)
 	f.Request.RestartSources = []string{"mail"}
 	for index, failure := range []*api.Problem{newSourceProblem(api.SourceChanged), overloaded, newSourceProblem(api.SourceChanged)} {
+		if index == 1 {
+			f.handler.Intercept(nil) // An explanation precedes each restart.
+		}
 		lines := f.handler.ListExportLines(index * apitest.BatchSize)[:apitest.BatchSize+1]
 		f.handler.Intercept(apitest.Reply(append(lines, api.ExportLine{Error: failure})...))
 		f.requireFailure(string(failure.Code))
@@ -164,7 +167,7 @@ func TestRerunRestartsASourceOncePerLostPosition(t *testing.T) {
 	for _, request := range f.handler.ListRequests() {
 		restartCounts = append(restartCounts, len(request.RestartSources))
 	}
-	assert.Equal(t, []int{0, 1, 0, 1, 0}, restartCounts)
+	assert.Equal(t, []int{0, 0, 1, 0, 0, 1, 0}, restartCounts)
 }
 
 func TestFilesOfVersion1Resume(t *testing.T) {

@@ -52,7 +52,8 @@ type downloader struct {
 	infoByName map[string]api.SourceInfo
 	// searchedSources says which sources had originals when their rows were exported.
 	searchedSources []SearchedSource
-	rowCount        int64
+	// walkRowCount is the part of rowCount that precedes the first catch-up.
+	rowCount, walkRowCount int64
 	// isFormat1Walk is true if the first release, which recorded no operator, began the export.
 	isFormat1Walk bool
 	// listedItems reads the verified item list of a finished export with originals. It is nil otherwise.
@@ -94,12 +95,16 @@ func (e *exporter) newDownloader(ctx context.Context, manifest *Manifest) (*down
 			infoByName[source.Source] = api.SourceInfo{}
 		}
 	}
+	walkRowCount := manifest.RowCount
+	if len(manifest.CatchUps) > 0 {
+		walkRowCount = manifest.CatchUps[0].AfterRow
+	}
 	return &downloader{
 		exporter: e, infoByName: infoByName, searchedSources: manifest.SourcesSearched, rowCount: manifest.RowCount,
-		targetByRowNumber: targetByRowNumber,
-		isFormat1Walk:     len(manifest.Operators) > 0 && manifest.Operators[0].AfterRow > 0,
-		outages:           outageTracker{failureCountBySource: map[string]int{}},
-		originals:         &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
+		targetByRowNumber: targetByRowNumber, walkRowCount: walkRowCount,
+		isFormat1Walk: len(manifest.Operators) > 0 && manifest.Operators[0].AfterRow > 0,
+		outages:       outageTracker{failureCountBySource: map[string]int{}},
+		originals:     &Originals{Directory: filepath.Base(e.OutputPath) + originalsSuffix},
 	}, os.MkdirAll(e.OutputPath+originalsSuffix, directoryMode)
 }
 
@@ -132,7 +137,7 @@ func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 			continue
 		}
 		downloads.Go(func() error {
-			err := d.saveOriginal(ctx, item, directory, savedOriginals[item.RowNumber])
+			err := d.saveOriginal(ctx, item, directory, savedOriginals[item.RowNumber].getOriginal(item, item.RowNumber > d.walkRowCount))
 			if err == nil {
 				d.countItem(item)
 			}
@@ -143,7 +148,7 @@ func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 }
 
 // listSavedOriginals maps each row number in directory to its receipt, and removes the partial files of a crash.
-func (d *downloader) listSavedOriginals(directory string) (map[int64]*File, error) {
+func (d *downloader) listSavedOriginals(directory string) (map[int64]*receipt, error) {
 	if err := d.checkOutputPath(); err != nil {
 		return nil, err
 	}
@@ -188,7 +193,7 @@ func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *Fi
 		}
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		return appendReceipt(filepath.Dir(filePath), receipt{RowNumber: item.RowNumber, File: *original})
+		return appendReceipt(filepath.Dir(filePath), receipt{RowNumber: item.RowNumber, RowSHA256: item.SHA256, File: *original})
 	})
 	return err
 }

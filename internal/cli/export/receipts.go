@@ -15,7 +15,18 @@ const receiptsFileName = ".fedsearch-downloads.jsonl"
 
 type receipt struct {
 	RowNumber int64 `json:"row_number"`
+	// RowSHA256 is that of the row's item, since a catch-up that starts again gives the number to another row. A receipt of
+	// version 0.7.0 lacks it.
+	RowSHA256 string `json:"row_sha256,omitempty"`
 	File
+}
+
+// getOriginal returns the file of r if that belongs to item. r may be nil.
+func (r *receipt) getOriginal(item *Item, isAppendedRow bool) *File {
+	if r == nil || r.RowSHA256 != item.SHA256 && (r.RowSHA256 != "" || isAppendedRow) {
+		return nil
+	}
+	return &r.File
 }
 
 // appendReceipt starts with a line break, which ends a line that a crash has cut.
@@ -32,19 +43,19 @@ func appendReceipt(directory string, entry receipt) error {
 	return errors.Join(err, file.Close())
 }
 
-// readReceipts maps row numbers to their originals. It passes over a cut line, whose row is then downloaded again.
-func readReceipts(directory string) (map[int64]*File, error) {
+// readReceipts maps row numbers to their last receipts. It passes over a cut line, whose row is then downloaded again.
+func readReceipts(directory string) (map[int64]*receipt, error) {
 	content, err := os.ReadFile(filepath.Join(directory, receiptsFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	originalByRowNumber := map[int64]*File{}
+	receiptByRowNumber := map[int64]*receipt{}
 	for line := range bytes.Lines(content) {
 		if entry := new(receipt); json.Unmarshal(line, entry) == nil {
-			originalByRowNumber[entry.RowNumber] = &entry.File
+			receiptByRowNumber[entry.RowNumber] = entry
 		}
 	}
-	return originalByRowNumber, nil
+	return receiptByRowNumber, nil
 }
 
 func (e *exporter) removeReceipts(manifest *Manifest) (err error) {

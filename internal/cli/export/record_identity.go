@@ -20,7 +20,7 @@ func (d *downloader) hasOtherScope(sourceName string) bool {
 		}
 		searched.EarlierScopes = slices.Concat(searched.EarlierScopes, searched.ScopesBeforeRestart, []string{searched.Scope})
 		searched.Scope = d.infoByName[sourceName].Scope
-		return searched.hasChangedScope()
+		return searched.IsReconfigured || searched.hasChangedScope()
 	})
 }
 

@@ -180,11 +180,12 @@ func TestRerunRestartsASourceWhosePositionWasLostBetweenRuns(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
 	f.interruptExport()
 	f.Request.RestartSources = []string{"mail"}
+	f.handler.Intercept(nil) // An explanation precedes each restart.
 	f.interruptExport()
 	f.handler.Intercept(apitest.Reply(newSourceProblem(api.SourceCursorExpired)))
 	f.runExport()
 	requests := f.handler.ListRequests()
-	assert.Equal(t, [][]string{nil, {"mail"}}, [][]string{requests[2].RestartSources, requests[3].RestartSources})
+	assert.Equal(t, [][]string{nil, {"mail"}}, [][]string{requests[3].RestartSources, requests[5].RestartSources})
 }
 
 func TestRestartSourcesOfTheFirstRunAppliesOnlyAfterAChange(t *testing.T) {

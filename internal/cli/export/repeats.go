@@ -50,9 +50,10 @@ func (e *exporter) iterateWrittenRows() storedRows {
 	return iterateStoredRows(io.NewSectionReader(e.sink, 0, e.state.ByteCount), e.getSinkFormat(), e.state.EscapesInnerFormulas)
 }
 
-// recordReconfiguredSources asks whether the sources that are about to restart have been reconfigured, if no scope tells.
+// recordReconfiguredSources asks whether the sources that are about to restart have been reconfigured. A scope does not show
+// every setting that changes the ids.
 func (e *exporter) recordReconfiguredSources(ctx context.Context, restartSources []string) {
-	if !slices.ContainsFunc(restartSources, func(name string) bool { return e.sourceInfoByName[name].Scope == "" }) {
+	if len(restartSources) == 0 {
 		return
 	}
 	request := api.SearchRequest{PageToken: e.state.PageToken, DropSources: e.Request.DropSources}
@@ -86,7 +87,9 @@ func (e *exporter) listRescopedSources(restartSources []string) []string {
 // selectNewRows records rows in the ledger, and returns those that it lacked, in the memory of rows.
 func (e *exporter) selectNewRows(rows []api.Row) []api.Row {
 	observeRow := e.ledger.Observe
-	if e.state.Pass != nil {
+	if pass := e.state.Pass; pass != nil && pass.SecondWalk != nil {
+		observeRow = e.ledger.ObserveInSecondWalk
+	} else if pass != nil {
 		observeRow = e.ledger.ObserveInPass
 	}
 	newRows := rows[:0]
@@ -95,6 +98,9 @@ func (e *exporter) selectNewRows(rows []api.Row) []api.Row {
 		switch observeRow(identity) {
 		case ledger.StatusNew, ledger.StatusHeld:
 			row.MayRepeat = row.MayRepeat && !identity.HasStableID()
+			newRows = append(newRows, row)
+		case ledger.StatusNewVersion:
+			row.MayRepeat = true
 			newRows = append(newRows, row)
 		case ledger.StatusRepeated:
 			if !row.MayRepeat && !e.state.IsAtEnd { // The second walk of a pass repeats every row.

@@ -12,10 +12,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
 )
 
-func TestRestartRepeatsNoRowUnlessItsIDMayNameAnotherRecord(t *testing.T) {
+func TestRestartRepeatsNoRowAndKeepsAnotherUnderAKnownID(t *testing.T) {
 	for _, fileName := range bothFormats {
 		for change, expected := range map[string][]string{
-			"position": {"0", "1", "2", "3", "4", "5", "6"},
+			"position": {"0", "1", "2", "1", "3", "4", "5", "6"},
 			"scope":    {"0", "1", "2", "1", "3", "4", "5", "6"},
 			"settings": {"0", "1", "2", "1", "3", "4", "5", "6"},
 		} {
@@ -37,9 +37,66 @@ func TestRestartRepeatsNoRowUnlessItsIDMayNameAnotherRecord(t *testing.T) {
 			f.handler.Rows, f.Request.RestartSources = slices.Concat(f.handler.Rows[:apitest.BatchSize], restarted), []string{"mail"}
 			manifest := f.runExport()
 			assert.Equal(t, expected, f.listItemIDs(), "%s, %s", fileName, change)
-			assert.Equal(t, change == "position", manifest.MayRepeatRowCount == 0, "%s, %s", fileName, change)
+			assert.EqualValues(t, 5, manifest.MayRepeatRowCount, "%s, %s", fileName, change)
 			assert.Zero(t, manifest.SourcesSearched[0].RepeatedRowCount)
 		}
+	}
+}
+
+// The fields are those that a CSV stores in another form than JSON Lines.
+func TestRestartOfAnUnchangedSourceRepeatsAndMarksNoRow(t *testing.T) {
+	for _, fileName := range bothFormats {
+		for _, fields := range []string{
+			`{"text":"=1;=2\r\n'- a\t@b \"=c","source":"a","id":"b","late":1,"may_repeat":"x","other_fields":"y"}`,
+			`{"a":[1, "b"],"b":{"c": [ ]},"c":"[1]","d":"","e":null,"f":[],"g":"null","h":1.50,"i":"\u00e9\u0000\ud800\/","j":true}`,
+			`{"fields.source":"a","":"b","=c":"'","time":"","message_id":"<a>","to":["\u003cb\u003e"],"text":"[\"a\"]"}`,
+		} {
+			f := newFixture(t, fileName, 7)
+			f.setSourceState("initial", api.StatusActive)
+			f.handler.Rows[1].Fields = json.RawMessage(fields)
+			f.interruptExport()
+			restarted := slices.Clone(f.handler.Rows)
+			for index := range restarted {
+				restarted[index].MayRepeat = true
+			}
+			f.handler.Rows, f.Request.RestartSources = slices.Concat(f.handler.Rows[:apitest.BatchSize], restarted), []string{"mail"}
+			manifest := f.runExport()
+			assert.Equal(t, []int64{7, 0}, []int64{manifest.RowCount, manifest.MayRepeatRowCount}, "%s, %s", fileName, fields)
+		}
+	}
+}
+
+func TestRestartRecordsAReconfigurationThatTheScopeHides(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.handler.Sources = []api.ExportedSource{describeSource("mail", api.StatusExhausted)}
+	f.setSourceState("initial", api.StatusActive)
+	f.interruptExport()
+	f.setSourceState("initial", api.StatusReconfigured)
+	f.Request.RestartSources = []string{"mail"}
+	assert.True(t, f.runExport().SourcesSearched[0].IsReconfigured)
+}
+
+func TestRowsThatShareAnIDAreAllExportedAndCaughtUp(t *testing.T) {
+	newRows := func(texts ...string) (rows []api.Row) {
+		for _, text := range texts {
+			rows = append(rows, api.Row{Source: "mail", ID: "1", Fields: json.RawMessage(`{"text":"` + text + `"}`)})
+		}
+		return rows
+	}
+	for _, fileName := range bothFormats {
+		f := newFixture(t, fileName, 0)
+		f.handler.Sources = []api.ExportedSource{describeSource("mail", api.StatusExhausted)}
+		f.handler.Rows = newRows("a", "b", "a", "b", "c", "a")
+		f.interruptExport()
+		f.runExport()
+		f.CatchUp, f.handler.Rows = true, newRows("new", "c", "b", "a", "new")
+		f.interruptExport()
+		f.runExport()
+		f.handler.Rows = newRows("new", "edited", "b", "a")
+		manifest := f.runExport()
+		assert.Equal(t, [][3]int64{{1, 0, 0}, {0, 0, 0}}, listPassCounts(manifest))
+		assert.Equal(t, []int64{4, 3}, []int64{manifest.RowCount, manifest.MayRepeatRowCount})
+		assert.Contains(t, string(f.readFiles()[f.OutputPath]), `"new"`)
 	}
 }
 

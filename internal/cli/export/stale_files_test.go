@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
 )
 
 // restoreMatchingFiles writes those of files whose path contains pathPart.
@@ -109,9 +111,25 @@ func TestClosedOutputIsUnlockedWhileItsDescriptorIsShared(t *testing.T) {
 	require.NoError(t, err)
 	duplicate, err := syscall.Dup(int(output.Fd()))
 	require.NoError(t, err)
-	defer syscall.Close(duplicate) //nolint:errcheck // Nothing was written.
+	defer syscall.Close(duplicate)
 	require.NoError(t, closeOutput(output))
 	output, _, err = openOutput(path, true)
 	require.NoError(t, err)
 	require.NoError(t, closeOutput(output))
+}
+
+func TestReceiptOfAnAbandonedCatchUpGivesNoRowAnotherOriginal(t *testing.T) {
+	for _, rowSHA256 := range []string{"", "that of another row"} {
+		f := newFixture(t, "rows.jsonl", 2)
+		rows := f.handler.Rows
+		f.SaveOriginals, f.handler.Rows = true, rows[:1]
+		f.runExport()
+		stale := File{Name: "rows.jsonl.originals/000000001/000000002-other.eml", Content: hashBytes([]byte("other"))}
+		path := filepath.Join(filepath.Dir(f.OutputPath), stale.Name)
+		f.writeFile(path, []byte("other"))
+		require.NoError(t, appendReceipt(filepath.Dir(path), receipt{RowNumber: 2, RowSHA256: rowSHA256, File: stale}))
+		f.CatchUp, f.handler.Rows = true, rows
+		f.runExport()
+		assert.Equal(t, hashBytes([]byte(apitest.FormatOriginal("1"))), f.readItems()[1].Original.Content)
+	}
 }

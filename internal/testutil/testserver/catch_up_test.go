@@ -149,9 +149,9 @@ func TestCatchUpRepairsBackdatedAndEditedRowsOfPostgreSQL(t *testing.T) {
 			UPDATE %[1]s SET time = '2021-01-01Z' WHERE id = 10; UPDATE %[1]s SET time = '2025-01-01Z' WHERE id = 1;
 			DELETE FROM %[1]s WHERE id = 2`, table))
 		require.NoError(t, reviewed.readRemainder())
-		assert.Len(t, reviewed.subjects, 19)
+		assert.Len(t, reviewed.subjects, 20)
 		assert.Equal(t, map[string]int64{"cases": 1}, reviewed.catchUp().MissingRowCounts)
-		assert.ElementsMatch(t, formatSubjects("row", 21), reviewed.subjects)
+		assert.ElementsMatch(t, append(formatSubjects("row", 21), "row1"), reviewed.subjects) // Both versions of the row 1.
 		for _, file := range files {
 			file.requirePass(1, 1, 0)
 			assert.EqualValues(t, 21, file.requirePass(0, 1, 0).RowCount)

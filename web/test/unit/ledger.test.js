@@ -171,3 +171,13 @@ test("an export keeps the mark of a row only if it may have that row under anoth
   const otherRecord = markRow({ ...first, fields: { text: "another record" } });
   assert.deepEqual(selectRows(markRow(first), otherRecord), [otherRecord]);
 });
+
+test("an export keeps and marks a row that repeats an id with other fields", () => {
+  const [first] = createRows("1");
+  const other = { ...first, fields: { text: "another record" } };
+  const rows = [first, other, first, other].map((row) => ({ row, json: JSON.stringify(row) }));
+  assert.deepEqual(
+    new RepeatFilter().selectNewRows(rows).map(({ json }) => JSON.parse(json)),
+    [first, { ...other, may_repeat: true }],
+  );
+});

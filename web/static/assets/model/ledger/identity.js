@@ -11,6 +11,8 @@ export const FLAG_MOVED_AWAY = 2;
 export const FLAG_FIRST_SHOWN_MARKED = 4;
 export const FLAG_SEEN_IN_PASS = 8;
 export const FLAG_SEEN_IN_WALK = 16;
+/** The source has withheld the fields that identify a message. It describes a row that is compared, not a stored one. */
+const FLAG_LACKS_HEADER = 32;
 /** The other flags describe the present page load. */
 export const STORED_FLAGS = FLAG_HAS_MESSAGE_ID | FLAG_MOVED_AWAY | FLAG_FIRST_SHOWN_MARKED;
 
@@ -49,10 +51,11 @@ export function buildEntry(salt, { id, fields }) {
   const mailbox = [fields.custodian].flat()[0] ?? "";
   const header = [mailbox, ...listValues(fields.message_id ? HEADER_FIELDS : FALLBACK_HEADER_FIELDS)];
   const names = uidValidity || fields.message_id ? MESSAGE_CONTENT_FIELDS : Object.keys(fields).sort();
+  const lacksHeader = !fields.message_id && [fields.unsearched_fields].flat().includes("subject");
   return Uint32Array.of(
     first,
     second,
-    (third << FLAG_BIT_COUNT) | (fields.message_id ? FLAG_HAS_MESSAGE_ID : 0),
+    (third << FLAG_BIT_COUNT) | (fields.message_id ? FLAG_HAS_MESSAGE_ID : 0) | (lacksHeader ? FLAG_LACKS_HEADER : 0),
     uidValidity,
     hashValues(seed, header),
     hashValues(seed, [names, listValues(names)]),
@@ -62,7 +65,7 @@ export function buildEntry(salt, { id, fields }) {
 /**
  * Reports whether two entries with one source and id describe the same row. A wrong match loses evidence, and a missed
  * one only repeats a row.
- * @param {Uint32Array} left
+ * @param {Uint32Array} left The stored entry.
  * @param {Uint32Array} right
  * @param {boolean} isRescoped True if the source was reconfigured, so that an id may name another record than it did.
  */
@@ -75,7 +78,7 @@ export function isSameRow(left, right, isRescoped) {
   if (isRescoped) return isSameHeader && (haveMessageId || left[CONTENT_WORD] === right[CONTENT_WORD]);
   if (leftValidity === 0 && rightValidity === 0) return true;
   // A server can withhold a header for a while, and a folder that is restored from a backup reuses its UIDs.
-  return (haveValidity && !haveMessageId) || isSameHeader;
+  return (haveValidity && (right[FLAGS_WORD] & FLAG_LACKS_HEADER) !== 0) || isSameHeader;
 }
 
 /**

@@ -117,6 +117,20 @@ export class Ledger {
     return true;
   }
 
+  /**
+   * Adds a row whose id the ledger has only with other fields, and reports whether it did. It is the edit of a known
+   * row, or another row of a source whose ids are not unique.
+   * @param {Identity} identity A row for which addRow has returned false.
+   */
+  addVersion(identity) {
+    const { source, entry } = identity;
+    const isEqual = (/** @type {Uint32Array} */ stored) =>
+      stored[HEADER_WORD] === entry[HEADER_WORD] && stored[CONTENT_WORD] === entry[CONTENT_WORD];
+    if (isMail(identity) || this.#findEntries(identity).some(isEqual)) return false;
+    this.#table.appendEntry(this.#getSource(source).index, entry);
+    return true;
+  }
+
   /** @param {number} flags */
   clearFlags(flags) {
     this.#table.clearFlags(flags);

@@ -45,6 +45,8 @@ type Capabilities struct {
 	FileLimit *FileLimit
 
 	CursorType CursorType
+	// RangeCursors is nil unless the connector emulates the cursors of CursorKeyset, and can do without them.
+	RangeCursors *RangeCursors
 	// MaxCursorBytes bounds a cursor in OrderSource, and MaxTimeCursorBytes in the time orders. Decimal, hex and
 	// base64 cursors count at their decoded size. Cursors may hold arbitrary bytes.
 	MaxCursorBytes     int

@@ -110,6 +110,8 @@ type PageRequest struct {
 	UsesContract bool
 	// ReadsSequentially forbids a connector or a gateway to add ranges of its own.
 	ReadsSequentially bool
+	// UsesRangeCursors selects Capabilities.RangeCursors for Cursor and for the reply.
+	UsesRangeCursors bool
 	// StreamFormat, unless it is zero, is the format that the reply must have.
 	StreamFormat StreamFormat
 	// ReplyStreamFormat, if set, receives the format of the reply.

@@ -27,11 +27,15 @@ type GatewayPaging struct {
 	HasTimeInEveryRow  bool   `json:"time_in_every_row,omitempty" yaml:"time_in_every_row,omitempty"`
 	PushesByField      bool   `json:"pushes_by_field,omitempty" yaml:"pushes_by_field,omitempty"`
 	ReadsSequentially  bool   `json:"sequential,omitempty" yaml:"sequential,omitempty"`
+
+	// RangeCursorType and RangesSourceOrder hold source.Capabilities.RangeCursors.
+	RangeCursorType   string `json:"range_cursor_type,omitempty" yaml:"range_cursor_type,omitempty"`
+	RangesSourceOrder bool   `json:"ranges_source_order,omitempty" yaml:"ranges_source_order,omitempty"`
 }
 
 // NewGatewayPaging returns the paging of a source with capabilities.
 func NewGatewayPaging(capabilities *source.Capabilities) *GatewayPaging {
-	return &GatewayPaging{
+	paging := &GatewayPaging{
 		CursorType: cursorTypeNames[capabilities.CursorType], MaxPageSize: capabilities.MaxPageSize,
 		MaxLimit: capabilities.MaxLimit, FixedPageSize: capabilities.FixedPageSize, RowCost: capabilities.RowCost,
 		MaxCursorBytes: capabilities.MaxCursorBytes, MaxTimeCursorBytes: capabilities.MaxTimeCursorBytes,
@@ -40,13 +44,18 @@ func NewGatewayPaging(capabilities *source.Capabilities) *GatewayPaging {
 		ReadsSequentially: capabilities.ReadsSequentially, PushesByField: capabilities.PushesByField,
 		MaxHintBytes: capabilities.MaxHintBytes,
 	}
+	if cursors := capabilities.RangeCursors; cursors != nil && capabilities.OrdersTiesByID { // No other search begins with them.
+		paging.RangeCursorType, paging.RangesSourceOrder = cursorTypeNames[cursors.CursorType], cursors.AppliesToSourceOrder
+	}
+	return paging
 }
 
 func (p *GatewayPaging) applyTo(capabilities *source.Capabilities, settings *config.Source) error {
 	const maxValue = 1 << 20
 	cursorType := slices.Index(cursorTypeNames, p.CursorType)
 	sizes := []int{p.MaxPageSize - 1, p.MaxLimit, p.RowCost, p.MaxCursorBytes, p.MaxTimeCursorBytes, p.MaxIDBytes, p.MaxHintBytes}
-	if cursorType < 0 || slices.Min(sizes) < 0 || slices.Max(sizes) > maxValue {
+	rangeCursorType := slices.Index(cursorTypeNames[:source.CursorKeyset], p.RangeCursorType)
+	if cursorType < 0 || rangeCursorType < 0 && p.RangeCursorType != "" || slices.Min(sizes) < 0 || slices.Max(sizes) > maxValue {
 		return settings.Errorf("upstream.paging", "cursor_type is unknown, or a size is out of range; %s", reprintAdvice)
 	}
 	capabilities.CursorType, capabilities.OpaqueRowCursors = source.CursorType(cursorType), p.OpaqueRowCursors
@@ -55,6 +64,9 @@ func (p *GatewayPaging) applyTo(capabilities *source.Capabilities, settings *con
 	capabilities.MaxCursorBytes, capabilities.MaxTimeCursorBytes = p.MaxCursorBytes, p.MaxTimeCursorBytes
 	capabilities.ReversesCursors, capabilities.HasTimeInEveryRow = p.ReversesCursors, p.HasTimeInEveryRow
 	capabilities.ReadsSequentially, capabilities.PushesByField = p.ReadsSequentially, p.PushesByField
+	if rangeCursorType >= 0 {
+		capabilities.RangeCursors = &source.RangeCursors{CursorType: source.CursorType(rangeCursorType), AppliesToSourceOrder: p.RangesSourceOrder}
+	}
 	return nil
 }
 

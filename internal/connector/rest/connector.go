@@ -191,6 +191,7 @@ func (c *connector) buildCapabilities(settings *config.Source) source.Capabiliti
 		if capabilities.Sortable {
 			// A full page in a time order must fit in one reply together with the rows that are read again.
 			capabilities.MaxPageSize -= min(seekOverhead, c.maxPageSize/4)
+			capabilities.RangeCursors = c.describeRangeCursors()
 		}
 	}
 	capabilities.CursorFormat = c.formatCursorSettings(c.Variables)
@@ -223,6 +224,8 @@ func (c *connector) readBatch(ctx context.Context, request source.PageRequest) (
 		return c.readByCursor(ctx, request)
 	case c.isAddressable():
 		return c.readByAddress(ctx, request)
+	case request.UsesRangeCursors:
+		return c.readRange(ctx, request)
 	case request.Order != source.OrderSource:
 		return c.readByTime(ctx, request)
 	case c.Paging.Type == pagingKeyset:

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
@@ -27,6 +28,24 @@ import (
 // sourceEntry is the address and the YAML of a source.
 type sourceEntry struct{ address, yaml string }
 
+// sequentialConnector has read_mode: sequential in its capabilities, as package registry gives it.
+type sequentialConnector struct{ source.Connector }
+
+func (c sequentialConnector) Unwrap() source.Connector { return c.Connector }
+
+func (c sequentialConnector) Capabilities() source.Capabilities {
+	capabilities := c.Connector.Capabilities()
+	capabilities.ReadsSequentially = true
+	return capabilities
+}
+
+func applyReadMode(opened source.Connector) source.Connector {
+	if getBase(opened).readMode == config.ReadModeSequential {
+		return sequentialConnector{opened}
+	}
+	return opened
+}
+
 // newEngine returns an engine over entries, which it names s00, s01 and so on.
 func newEngine(t *testing.T, key string, entries ...sourceEntry) *engine.Engine {
 	keys, err := token.ParseKeyRing([]byte(key))
@@ -34,7 +53,7 @@ func newEngine(t *testing.T, key string, entries ...sourceEntry) *engine.Engine 
 	options := engine.Options{Keys: keys, Limiter: limiter.New(256<<20, prometheus.NewRegistry())}
 	for index, entry := range entries {
 		options.Sources = append(options.Sources, &engine.Source{
-			Name: fmt.Sprintf("s%02d", index), Type: "rest", Connector: openConnector(t, entry.address, entry.yaml),
+			Name: fmt.Sprintf("s%02d", index), Type: "rest", Connector: applyReadMode(openConnector(t, entry.address, entry.yaml)),
 			Policy: scheduler.New(parseSettings(t, entry.address, entry.yaml+"hedging: off"), source.Environment{Timeout: time.Minute}, scheduler.NewMetrics(nil)),
 		})
 	}

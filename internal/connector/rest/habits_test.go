@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -85,7 +86,8 @@ func TestLiveStreamIsNotTakenForAResultCap(t *testing.T) {
 		})
 		expected := listRange(1+change[1], 500)
 		slices.Reverse(expected)
-		requireRows(t, expected, mock.url, cursorPaging+totalResponse)
+		node := newEngine(t, token.GenerateKey(), sourceEntry{mock.url, cursorPaging + totalResponse + titleEntry})
+		require.Equal(t, walk{ids: formatIDs(expected)}, walkEngine(t, node, api.SearchRequest{Query: "*"}, nil), change)
 	}
 }
 

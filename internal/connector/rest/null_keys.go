@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -66,7 +67,7 @@ func (w *timeWindow) getNullTime() (time.Time, error) {
 	return getStartTime(w.direction), nil
 }
 
-func (w *timeWindow) newContradiction(observation string) error {
+func (w *timeWindow) newContradiction(observation string) *source.Error {
 	return newInvalidReplyError("%s, which contradicts null_keys: %s; set read_mode: sequential, "+
 		"or the null_keys that `fedsearch check` prints", observation, w.nullKeys)
 }
@@ -77,6 +78,50 @@ func (w *timeWindow) newOrderError(later, earlier time.Time, order source.Order)
 		return w.newContradiction("a row without a readable time is not at the declared end of the order")
 	}
 	return newInvalidReplyError("the rows are not sorted by time; check orders.%s", order)
+}
+
+// checkTrailingPosition records whether the next row hasTime. It fails if that disproves a position after all rows with a time, which an
+// earlier value of null_keys has given to rows that lead the order.
+func (w *timeWindow) checkTrailingPosition(hasTime bool) error {
+	w.hasNullRow = w.hasNullRow || !hasTime
+	if hasTime && w.hasNullRow && !w.hasTrailingNulls() && w.position.anchorHash != 0 && w.position.time.Equal(w.getEndTime()) {
+		return source.Errorf(api.SourceChanged, "its position assumes that the rows without a readable time end the order, "+
+			"but rows with a time follow them; restart this source")
+	}
+	return nil
+}
+
+// checkTrailingNulls fails if read, which has rows after it, ends with the first rows of the declared trailing segment, and a row with a
+// time follows those. No later request would show that row.
+func (c *connector) checkTrailingNulls(ctx context.Context, request source.PageRequest, window *timeWindow, read *page) error {
+	if !window.hasTrailingNulls() || window.readsByOffset(window.position.time) {
+		return nil
+	}
+	if _, hasTime := c.readTime(read.items[len(read.items)-1]); hasTime {
+		return nil
+	}
+	later := *window
+	later.clearRows()
+	later.position = newCursorBefore(time.Date(maxPushedYear, time.July, 1, 0, 0, 0, 0, time.UTC))
+	if window.direction > 0 {
+		later.position.time = time.Date(minPushedYear, time.July, 1, 0, 0, 0, 0, time.UTC)
+	}
+	if lastTime, hasTime := c.readLastTime(read); hasTime {
+		later.position = newCursorAfter(lastTime, window.direction)
+	} else if read.sent.offset > 0 || hasFourDigitYear(window.position.time) {
+		return nil // The reply does not show which rows with a time precede it.
+	}
+	request.Limit = c.maxPageSize
+	ranged, err := c.readNonEmptyPage(ctx, c.newSeekCall(request, &later))
+	if err != nil {
+		return err
+	}
+	if lastTime, hasTime := c.readLastTime(ranged); !hasTime || window.compareTimes(lastTime, later.position.time) < 0 {
+		return nil
+	}
+	failure := window.newContradiction("a row without a readable time is not at the declared end of the order")
+	failure.Transient = true // The row with a time may have arrived after read.
+	return failure
 }
 
 // buildTimeBatch returns the rows of selected. If they end the rows with a time, and the opposite order starts with a row without one,

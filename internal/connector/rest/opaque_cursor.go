@@ -127,7 +127,7 @@ func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error)
 	isShort := read.total < 0 || next.rowCount < read.total
 	switch {
 	case position.isRecount && next.rowCount > position.expectedRowCount:
-		result.next = source.Cursor{}
+		return c.abandonRecount()
 	case !read.isLast && next.text == position.text:
 		return nil, source.Errorf(api.SourceCursorLoop, "the reply repeats the cursor of its request")
 	case !read.isLast && !cursorpack.Fits(next.text, c.maxCursorBytes):
@@ -136,13 +136,23 @@ func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error)
 		result.next = next.encode()
 	case c.Response.MaxResults.isReached(next.rowCount):
 		return nil, c.newResultCapError()
-	case !isShort:
-	case position.isRecount && next.rowCount == position.expectedRowCount:
+	case position.isRecount && isShort && next.rowCount == position.expectedRowCount:
 		return nil, c.newResultCapError()
-	case !position.isRecount && next.rowCount < position.expectedRowCount:
+	case position.isRecount:
+		return c.abandonRecount()
+	case isShort && next.rowCount < position.expectedRowCount:
 		result.next = opaqueCursor{isCounted: true, isRecount: true, expectedRowCount: next.rowCount}.encode()
 	}
 	return result, nil
+}
+
+// abandonRecount ends a recount that has shown no result cap. The cap may have been lifted since the first pass, and only a new search
+// for the position shows whether rows follow it.
+func (c *connector) abandonRecount() (*batch, error) {
+	if c.isLookup {
+		return &batch{}, nil
+	}
+	return nil, source.Errorf(api.SourceCursorExpired, "the list ended before its total, and has changed since")
 }
 
 // correctClampedOffset handles a cursor that is a row offset and advances by the requested limit, although the API

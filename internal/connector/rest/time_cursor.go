@@ -12,13 +12,15 @@ const (
 	// The two highest bits of offsetWidth hold timeCursor.followsUntimedRow and marksUntimedRows.
 	secondsWidth, nanosecondsWidth, idHashWidth, offsetWidth = 39, 30, 32, 27
 	tieSetWidth, successorWidth                              = 63, 31
+	// The offset of a cursor with a tieSet starts with a flag, which says that timeCursor.consumedCount takes its next bits.
+	consumedCountWidth, countedOffsetWidth = 6, offsetWidth - 3 - consumedCountWidth
 	// A cursor has minTimeCursorBytes unless other rows share its time.
 	minTimeCursorBytes = (secondsWidth + nanosecondsWidth + idHashWidth + offsetWidth) / 8
 	maxTimeCursorBytes = minTimeCursorBytes + (1+tieSetWidth)/8
 	// The cursor of a restarted run has a length of its own, which a release that would not mark its rows refuses.
 	restartCountWidth, restartedSuccessorWidth = 3, 22
 	restartedTimeCursorBytes                   = minTimeCursorBytes + (restartCountWidth+1+2*restartedSuccessorWidth)/8
-	// maxRestartCount ends a walk through an API that reorders a run for every request.
+	// maxRestartCount is the number of restarts after which a run is tested for an order that differs between requests.
 	maxRestartCount = 3
 	// secondsBias makes the Unix time of the year 0 positive.
 	secondsBias = 1 << 36
@@ -45,6 +47,8 @@ type timeCursor struct {
 
 	hasTieSet bool
 	consumed  tieSet
+	// consumedCount is the number of consumed rows in the run, or zero if that is unknown. Any further member has been inserted.
+	consumedCount int
 
 	// successorHashes identify the two rows after the anchor. They are zero if the cursor does not record them.
 	successorHashes [2]uint32
@@ -91,7 +95,7 @@ func (t timeCursor) encode() []byte {
 	writer.WriteBits(uint64(t.anchorHash), idHashWidth)
 	writer.WriteBool(t.followsUntimedRow)
 	writer.WriteBool(t.marksUntimedRows)
-	writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-2)-1)), offsetWidth-2)
+	t.writeOffset(&writer)
 	if t.isAnchorOnly() {
 		return writer.Finish()
 	}
@@ -109,6 +113,17 @@ func (t timeCursor) encode() []byte {
 		writer.WriteBits(uint64(hash), getSuccessorWidth(t.restartCount))
 	}
 	return writer.Finish()
+}
+
+func (t timeCursor) writeOffset(writer *bitstream.Writer) {
+	switch {
+	case !t.hasTieSet:
+		writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-2)-1)), offsetWidth-2)
+	case t.consumedCount == 0 || t.offset >= 1<<countedOffsetWidth:
+		writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-3)-1)), offsetWidth-2)
+	default:
+		writer.WriteBits(uint64(1<<consumedCountWidth|t.consumedCount)<<countedOffsetWidth|uint64(t.offset), offsetWidth-2)
+	}
 }
 
 func isTimeCursorLength(byteCount int) bool {
@@ -137,6 +152,9 @@ func decodeTimeCursor(text string) (timeCursor, error) {
 	}
 	if decoded.hasTieSet {
 		decoded.consumed = tieSet(reader.ReadBits(tieSetWidth))
+		if prefix := int(decoded.offset >> countedOffsetWidth); prefix >= 1<<consumedCountWidth {
+			decoded.consumedCount, decoded.offset = prefix-1<<consumedCountWidth, decoded.offset&(1<<countedOffsetWidth-1)
+		}
 		return decoded, nil
 	}
 	decoded.isSecondPass = reader.ReadBool()

@@ -34,7 +34,23 @@ func (c *connector) openTimeWindow(request source.PageRequest) (window *timeWind
 		window.position, err = decodeTimeCursor(request.Cursor.Value)
 	}
 	c.applyNullKeys(window, request)
+	if !request.Cursor.Valid && window.nullKeys != "" {
+		window.moveToRangeStart(request.Filter)
+	}
 	return window, err
+}
+
+// moveToRangeStart moves the position past the rows that a widened bound admits before the range of the engine in filter.
+func (w *timeWindow) moveToRangeStart(filter query.Filter) {
+	startOperator := query.OpGreaterOrEqual
+	if w.direction < 0 {
+		startOperator = query.OpLessOrEqual
+	}
+	for _, predicate := range listPredicates(filter) {
+		if predicate.IsRangeBound && predicate.Field == source.TimeField && predicate.Operator == startOperator {
+			w.position = newCursorBefore(predicate.Time)
+		}
+	}
 }
 
 // readByTime reads the rows that follow the cursor in a time order.
@@ -53,6 +69,8 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 		err = c.appendRows(window, read, request.Order)
 		if err == nil && read.isLast {
 			err = c.checkLastPage(ctx, request, read)
+		} else if err == nil {
+			err = c.checkTrailingNulls(ctx, request, window, read)
 		}
 		if err != nil {
 			break
@@ -64,9 +82,10 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 			return nil, source.Errorf(api.SourceCursorLoop, "greater offsets return the same rows: the API ignores {offset}")
 		}
 		// Only an empty page can show the end of such an API, and a short page is probably followed by one.
-		mayBeLast := c.Paging.End == endEmptyPage && !read.isFull && !read.isLast && len(window.rows) == len(read.items)
+		mayBeLast := c.Paging.End == endEmptyPage && !read.isFull && !read.isLast && len(window.rows) == len(read.items) &&
+			!c.Response.MaxResults.isReached(read.endOffset)
 		var selected selection
-		selected, err = window.selectEntries()
+		selected, err = c.selectEntries(ctx, request, window, read)
 		switch {
 		case err != nil:
 		case len(selected.entries) > 0 || selected.isLast:
@@ -77,7 +96,7 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 			return &batch{next: source.NewCursor(string(selected.retry.encode()))}, nil
 		case read.isFull && sent.limit < c.maxPageSize && !read.hasLoweredLimit:
 			// Ties in no order can be enumerated only within one reply.
-			window.rows = nil
+			window.clearRows()
 			sent.limit = c.maxPageSize
 			read, err = c.readNonEmptyPage(ctx, sent)
 		default:
@@ -152,6 +171,9 @@ func (c *connector) appendRows(window *timeWindow, read *page, order source.Orde
 // assignTime gives row, which follows the rows of w, a time if it has none, and checks the order.
 func (w *timeWindow) assignTime(row *timedRow, order source.Order) (err error) {
 	previous := w.findStatedTime(len(w.rows))
+	if err := w.checkTrailingPosition(row.hasStatedTime); err != nil {
+		return err
+	}
 	switch {
 	case !row.hasStatedTime && w.nullKeys != "":
 		row.hasStatedTime = true

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -45,11 +44,17 @@ type timeWindow struct {
 	marksUnstatedTimes bool
 	// nullKeys is the declaration by which rows without a time get one, or empty if they keep their index by inferTime.
 	nullKeys source.NullKeys
+	// hasNullRow is true if rows has one without a readable time.
+	hasNullRow bool
 	// isSequential is true if no request has a bound on time.
 	isSequential bool
+	// isUnverified is true once the position was sought by the rows around it, which other ties may have crossed.
+	isUnverified bool
 	// stepRowCount is the distance by which a request without a bound goes back to find the start of a run.
 	stepRowCount int
 }
+
+func (w *timeWindow) clearRows() { w.rows, w.hasNullRow = nil, false }
 
 func (w *timeWindow) compareTimes(left, right time.Time) int {
 	return w.direction * left.Compare(right)
@@ -91,11 +96,13 @@ type selection struct {
 	// retry, if there are no entries, is an equivalent position whose request reaches further. If it is nil, only
 	// more rows in this window can help.
 	retry *timeCursor
+	// isLost is true if the run does not hold the position, and must be delivered again.
+	isLost bool
 }
 
 // selectEntries returns the rows after the position whose cursors the window determines. A cursor depends on the rest
 // of a short run, and on two successors in a long one, so the last rows wait for the next request.
-func (w *timeWindow) selectEntries() (selection, error) {
+func (w *timeWindow) selectEntries() selection {
 	start, end := w.findRun(w.position.time)
 	position := w.convertAnchorToTieSet(start, end)
 	w.marksUnstatedTimes = w.position.consumed.contains(reorderedRowHash) || w.hasMemberAfterAnchor(start, end)
@@ -106,21 +113,21 @@ func (w *timeWindow) selectEntries() (selection, error) {
 	}
 	isLong := end-start > w.maxShortRun
 	if moved, isNeeded := w.seekRunStart(position, start, end); isNeeded {
-		return moved, nil
+		return moved
 	}
 	var entries []entry
 	switch {
 	case position.isAtRestart():
 		entries = w.buildLongRunEntries(start, start, end)
 	case position.hasTieSet && isLong && w.hasAmbiguousStart(start, end): // Only a restart marks the rows of later replies too.
-		return selection{retry: &timeCursor{time: position.time, restartCount: 1}}, nil
+		return selection{retry: &timeCursor{time: position.time, restartCount: 1}}
 	case position.hasTieSet && (!isLong || position.consumed == 0):
 		entries = w.buildRunEntries(start, end, position.consumed)
 	case hasRunStart && start == end && w.endsRun(end):
 	default:
 		return w.selectAfterAnchor(start, end, hasRunStart)
 	}
-	return w.appendLaterRuns(entries, end), nil
+	return w.appendLaterRuns(entries, end)
 }
 
 // seekRunStart returns the selection that leads to a window with the whole run of position, which is from start to end in w, if
@@ -176,30 +183,28 @@ func (w *timeWindow) convertAnchorToTieSet(start, end int) timeCursor {
 }
 
 // selectAfterAnchor is selectEntries for a position that the rows around it identify, in the run from start to end.
-func (w *timeWindow) selectAfterAnchor(start, end int, hasRunStart bool) (selection, error) {
+func (w *timeWindow) selectAfterAnchor(start, end int, hasRunStart bool) selection {
 	position := w.position
 	var entries []entry
 	w.position.hasTieSet = false // A retry goes on by the anchor, since a tieSet leads back to the start of the run.
+	w.isUnverified = w.isUnverified || !position.isAnchorOnly() || end-start > 1
 	next := w.findSuccessor(start, end)
 	switch {
 	case next >= 0:
 		entries = w.buildLongRunEntries(next, start, end)
 	case !w.endsRun(end):
-		return w.skipRows(len(w.rows) - tieOverlap), nil
+		return w.skipRows(len(w.rows) - tieOverlap)
 	case !hasRunStart && !position.isSecondPass:
 		position.offset = 0
 		position.isSecondPass = true
-		return selection{retry: &position}, nil
-	case position.restartCount < maxRestartCount:
-		return selection{retry: &timeCursor{time: position.time, restartCount: position.restartCount + 1}}, nil
+		return selection{retry: &position}
 	default:
-		return selection{}, source.Errorf(api.SourceChanged, "the position was lost %d times among more than %d rows of equal "+
-			"time: the rows around it were deleted, or the API reorders ties; add the id to orders", maxRestartCount+1, w.maxShortRun)
+		return selection{isLost: true}
 	}
 	if len(entries) == 0 && !w.endsRun(end) {
-		return w.skipRows(next - 1 - tieOverlap), nil
+		return w.skipRows(next - 1 - tieOverlap)
 	}
-	return w.appendLaterRuns(entries, end), nil
+	return w.appendLaterRuns(entries, end)
 }
 
 // hasAmbiguousStart reports whether a position before its run is followed by rows that may belong to an earlier one.
@@ -249,9 +254,10 @@ func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 	}
 	// A row without a stated time can have joined this run from the next one, and then has an arbitrary membership.
 	anchorIndex := w.findAnchor(start, end)
+	hasInsertedMember := w.position.consumedCount > 0 && w.countMembers(start, end, consumed) > w.position.consumedCount
 	var unreadIndexes []int
 	for index := start; index < end; index++ {
-		if row := w.rows[index]; !consumed.contains(row.idHash) || !row.hasStatedTime && index > anchorIndex {
+		if row := w.rows[index]; !consumed.contains(row.idHash) || (!row.hasStatedTime || hasInsertedMember) && index > anchorIndex {
 			unreadIndexes = append(unreadIndexes, index)
 		}
 	}
@@ -270,7 +276,8 @@ func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 	}
 	for rank := range rows {
 		// Without the anchor, a member stays one, so that a later reply marks it too.
-		if index := setStart + rank; index < start || index >= end || anchorIndex >= 0 && slices.Contains(unreadIndexes, index) {
+		index := setStart + rank
+		if index < start || index >= end || anchorIndex >= 0 && !rows[rank].hasStatedTime && slices.Contains(unreadIndexes, index) {
 			setMembership(rank, index < start || rows[rank].idHash == reorderedRowHash)
 		}
 	}
@@ -279,7 +286,10 @@ func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 	for _, index := range unreadIndexes {
 		if index < settledEnd {
 			setMembership(index-setStart, true)
-			cursor.anchorHash = 0
+			cursor.anchorHash, cursor.consumedCount = 0, w.countMembers(start, end, cursor.consumed)
+			if hasInsertedMember {
+				cursor.consumedCount = w.countMembers(start, index+1, cursor.consumed)
+			}
 			if index < anchorIndex && !w.rows[index].hasStatedTime { // It may be a tie of the previous run, and leave this one again.
 				cursor.anchorHash = w.position.anchorHash
 			}
@@ -289,6 +299,16 @@ func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 		}
 	}
 	return entries
+}
+
+// countMembers returns the number of members of set that have a stated time, among the rows from start to end.
+func (w *timeWindow) countMembers(start, end int, set tieSet) (count int) {
+	for _, row := range w.rows[start:end] {
+		if row.hasStatedTime && set.contains(row.idHash) {
+			count++
+		}
+	}
+	return count
 }
 
 // buildRunBasis returns the rows from start to end and the later ones that state no time, and their buildTieBasis. The basis is nil

@@ -141,7 +141,11 @@ func newCursorIterator(contract *Contract, start Start) (Iterator, error) {
 	if err != nil || !contract.needsResultCapCheck() {
 		return created, err
 	}
-	return newCappedIterator(contract, created), nil
+	capped := newCappedIterator(contract, created)
+	if contract.seeks() {
+		return &rangeUpgradeIterator{Iterator: capped, contract: contract, startRowCount: start.RowCount}, nil
+	}
+	return capped, nil
 }
 
 // newKeyedIterator is New for a stream with a key, and a continuation that has KindKeyed or only a key.

@@ -201,7 +201,7 @@ func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
 		}
 		previous = rows[index].Key
 	}
-	batch.LowerBound = previous
+	batch.LowerBound, batch.BreaksTieOrder = previous, k.breaksTieOrder(rows)
 	// The merge then scans all sources up to one time, and not each for its own next matches.
 	if last := len(rows) - 1; last > 0 && k.contract.IsFiltered && rows[0].Key.HasValue() && rows[last].Key.HasValue() {
 		batch.Spacing = max(float64(rows[last].Key.Major-rows[0].Key.Major)/float64(last), 1)
@@ -213,6 +213,16 @@ func (k *KeysetIterator) assignKeys(rows []ScannedRow, batch *Batch) error {
 		k.lastRow, k.hasLastRow = rows[len(rows)-1], true
 	}
 	return nil
+}
+
+// breaksTieOrder reports whether rows contradict an order of ties that only the source's entry declares.
+func (k *KeysetIterator) breaksTieOrder(rows []ScannedRow) bool {
+	if k.contract.Capabilities.ReversesTies {
+		return false
+	}
+	checked := keyedProof{}
+	checked.rules = newKeyedRules(k.contract, &checked.keyedPosition)
+	return checked.checkTieOrder(rows)
 }
 
 // cutMatches returns the matches and the unread rows among the rows of r from start up to end, indexed from start.

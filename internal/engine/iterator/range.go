@@ -171,11 +171,7 @@ func (r *RangeIterator) reopenStream() {
 
 func (r *RangeIterator) PlanReads(demand Demand) []*Read {
 	if r.successor != nil {
-		demand.MinRowCount -= r.progress.RowCount
-		demand.MaxRowCount -= r.progress.RowCount
-		demand.ExpectedRowCount -= r.progress.RowCount
-		demand.MinMatchCount -= r.progress.MatchCount
-		return r.successor.PlanReads(demand)
+		return r.successor.PlanReads(demand.subtractProgress(&r.progress))
 	}
 	if len(r.due) == 0 && r.prober.read == nil {
 		r.planRound(&demand)
@@ -229,7 +225,9 @@ func (r *RangeIterator) acceptRangeReply(due *keyRange, reply *Reply) {
 	if err != nil {
 		r.endRangesAt(due)
 		// A new range starts at offset 0, and fails too if the source has another fault.
-		due.isAbandoned = mayExceedLimit && due.reader.hasNewRows && due.getProof().canReopen()
+		current := due.getProof()
+		startsLater := current.key.HasValue() && current.canSeek() && due.read.StartKey.Compare(current.key) < 0
+		due.isAbandoned = mayExceedLimit && (startsLater || due.reader.hasNewRows && current.canReopen())
 		if !due.isAbandoned {
 			due.err = err
 		}

@@ -14,8 +14,9 @@ type segmentChecks struct {
 	// canStoreTail is false if the walk may keep no position of this stream, and would repeat an early probe on each
 	// page.
 	canStoreTail bool
-	// resultCap is set once that check has started.
-	resultCap *resultCapCheck
+	// resultCap is set once that check has started, and isTailCapChecked once it has for the trailing segment.
+	resultCap        *resultCapCheck
+	isTailCapChecked bool
 	// isTailStartChecked is true once no row with a key was found after the first rows of the trailing segment.
 	// Otherwise suspectDigest, if not zero, is that of a reply after which there was one, and suspectCount counts
 	// those. isSuspectRepeated is true if the last two were equal.
@@ -71,13 +72,45 @@ func (r *RangeIterator) needsResultCapCheck(last *keyRange) bool {
 	return r.checks.resultCap == nil && r.mayBeCapped(last) && !last.getProof().canReopen()
 }
 
+// needsTailCapCheck reports whether a result cap may have ended last, with next, before the end of the trailing segment.
+func (r *RangeIterator) needsTailCapCheck(last *keyRange, next *rangeBatch) bool {
+	rules := r.rules
+	if r.checks.isTailCapChecked || next.isRanged || rules.segment != segmentTrailing || !rules.isTimeOrder() || !rules.seeks || rules.HasStableCursors() {
+		return false
+	}
+	if next.end.key != LastKey {
+		return next.end.tail == tailIsNext
+	}
+	// Only ordered ties show which row must be the last.
+	return last.getProof().hasStableOrder() && last.lastRead != nil && last.lastRead.Cursor.Valid
+}
+
+func (r *RangeIterator) startTailCapCheck(last *keyRange) {
+	check := &resultCapCheck{
+		prober: &r.prober, seeksNullRow: true, hasUnkeyedEnd: true,
+		advice: "raise that cap, since no range reaches the rows without a time beyond it",
+	}
+	if last.lastRead != nil && !last.lastRead.StartKey.HasValue() {
+		check.lastRead = *last.lastRead
+	}
+	if rowCount := len(last.lastRows); rowCount > 0 {
+		check.lastRow = last.lastRows[rowCount-1]
+	}
+	r.checks.resultCap, r.checks.isTailCapChecked = check, true
+	check.start()
+}
+
 // needsEndCheck reports whether the stream cannot pass next, which ends last, without a probe.
 func (r *RangeIterator) needsEndCheck(last *keyRange, next *rangeBatch) bool {
 	readsTail := r.rules.segment == segmentTrailing && r.rules.CanSelectNullKeys()
-	return r.needsResultCapCheck(last) || next.isRanged && !readsTail && r.canProbeTail()
+	return r.needsResultCapCheck(last) || r.needsTailCapCheck(last, next) || next.isRanged && !readsTail && r.canProbeTail()
 }
 
 func (r *RangeIterator) startEndCheck(last *keyRange, next *rangeBatch) {
+	if r.needsTailCapCheck(last, next) {
+		r.startTailCapCheck(last)
+		return
+	}
 	if !r.needsResultCapCheck(last) {
 		r.probeTail()
 		return

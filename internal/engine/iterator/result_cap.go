@@ -25,7 +25,9 @@ type resultCapCheck struct {
 	comparesTies bool
 	// hasUnkeyedEnd is true if the last row has no key, so that a later key may have arrived far before the end.
 	hasUnkeyedEnd bool
-	advice        string
+	// seeksNullRow is true if the later row is the last one of the trailing segment.
+	seeksNullRow bool
+	advice       string
 	// isUndecided is set if there is a later row, and the check has not learned whether the cursors lead to it.
 	isUndecided bool
 }
@@ -40,6 +42,13 @@ func (c *resultCapCheck) start() {
 }
 
 func (c *resultCapCheck) findLaterRow(finish func(probeResult) error) {
+	if c.seeksNullRow {
+		c.readLastNullRow(func(last probeResult) error {
+			last.isFound = last.isFound && lacksKey(last.row) && last.row.Hash != c.lastRow.Hash
+			return finish(last)
+		})
+		return
+	}
 	last, hasPassedLast := c.lastRow, false
 	first := Read{StartKey: last.Key}
 	switch {
@@ -101,9 +110,10 @@ func (c *resultCapCheck) refuseUnlessDeleted(later probeResult) error {
 	)
 }
 
-// needsResultCapCheck reports whether the stream lacks its ranges only because the source's entry lacks null_keys.
+// needsResultCapCheck reports whether the stream lacks its ranges only because the source's entry lacks null_keys, or
+// lacked it when the position was stored.
 func (c *Contract) needsResultCapCheck() bool {
-	return c.Capabilities.NullKeys == source.NullKeysUndeclared && !c.Capabilities.ReadsSequentially &&
+	return (c.Capabilities.NullKeys == source.NullKeysUndeclared || c.seeks()) && !c.Capabilities.ReadsSequentially &&
 		c.RangePushdown != query.PushdownNone && c.Ordering.Field == source.TimeField && c.HasKey
 }
 
@@ -116,7 +126,7 @@ func (c *Contract) liesBeyondEnd(read *Read, reply *Reply, earlier *Read) bool {
 
 // mayExceedOffsetLimit reports whether reply is a failure with which an API may reject the offset of read.
 func (c *Contract) mayExceedOffsetLimit(read *Read, reply *Reply) bool {
-	if reply.Err == nil || !read.Cursor.Valid || !c.IsAddressable() {
+	if reply.Err == nil || !read.Cursor.Valid || !c.IsAddressable() && !c.Capabilities.IsRangeCursorType(c.CursorType) {
 		return false
 	}
 	code := reply.Err.Code
@@ -136,9 +146,13 @@ type cappedIterator struct {
 const nullKeysAdvice = "set the null_keys that `fedsearch check` prints, so that it is read by ranges"
 
 func newCappedIterator(contract *Contract, checked Iterator) *cappedIterator {
+	advice := nullKeysAdvice
+	if contract.seeks() {
+		advice = "restart this source, so that it is read by ranges"
+	}
 	return &cappedIterator{Iterator: checked, check: resultCapCheck{
 		prober: &prober{contract: contract}, comparesTies: contract.Capabilities.OrdersTiesByID,
-		advice: nullKeysAdvice,
+		advice: advice,
 	}}
 }
 
@@ -164,11 +178,14 @@ func (c *cappedIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	batch, err := c.Iterator.AcceptReply(reply)
 	if err != nil && mayExceedLimit {
 		advised := *toSourceError(err)
-		advised.Detail += "; if it has a result cap, " + nullKeysAdvice
+		advised.Detail += "; if it has a result cap, " + c.check.advice
 		return nil, &advised
 	}
 	if batch == nil || c.check.lastRow.ID == "" || !batch.IsLast && !c.repeatsRowAtEnd(batch) {
 		return batch, err
+	}
+	if _, canUpgrade := findRangeStart(c.check.contract, batch); canUpgrade {
+		return batch, nil
 	}
 	// The rows with a key may lie before all replies of this page.
 	if end, _ := batch.Resumer.GetContinuation(batch.RowCount); end.Continuation.Key.Compare(c.check.lastRow.Key) > 0 {

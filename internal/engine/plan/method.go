@@ -35,14 +35,22 @@ func ListMethods(connector source.Connector, order source.Order) []iterator.Meth
 
 // ListWalkMethods is ListMethods for a walk with this Plan.ReadsSequentially.
 func ListWalkMethods(connector source.Connector, order source.Order, readsSequentially bool) []iterator.Method {
-	methods := listMethods(connector, order, !readsSequentially && new(connector.Capabilities()).AllowsRanges())
+	capabilities := connector.Capabilities()
+	allowsRanges := !readsSequentially && capabilities.AllowsRanges()
+	methods := listMethods(connector, capabilities, order, allowsRanges)
+	// Only the emulated cursors stay exact in a short run of ties that the source reorders.
+	if capabilities.OrdersTiesByID && CanSeekTime(connector) {
+		if ranged := listRangeCursorMethods(connector, order, allowsRanges); len(ranged) > 0 {
+			methods = append(ranged, methods[0])
+		}
+	}
 	return slices.DeleteFunc(methods, func(method iterator.Method) bool { return readsSequentially && method.Class == iterator.ClassSeekable })
 }
 
 // ListStoredMethods returns every method that a stored position may have, first those of a source that allows ranges.
 func ListStoredMethods(connector source.Connector, order source.Order) []iterator.Method {
-	methods := listMethods(connector, order, true)
-	for _, method := range listMethods(connector, order, false) {
+	methods := listMethods(connector, connector.Capabilities(), order, true)
+	for _, method := range listMethods(connector, connector.Capabilities(), order, false) {
 		if !slices.Contains(methods, method) {
 			methods = append(methods, method)
 		}
@@ -50,8 +58,22 @@ func ListStoredMethods(connector source.Connector, order source.Order) []iterato
 	return methods
 }
 
-func listMethods(connector source.Connector, order source.Order, allowsRanges bool) (methods []iterator.Method) {
+// ListStoredRangeCursorMethods is ListStoredMethods for a position with source.Capabilities.RangeCursors.
+func ListStoredRangeCursorMethods(connector source.Connector, order source.Order) []iterator.Method {
+	return append(listRangeCursorMethods(connector, order, true), listRangeCursorMethods(connector, order, false)...)
+}
+
+// listRangeCursorMethods returns the methods with a key that use source.Capabilities.RangeCursors, if order has those.
+func listRangeCursorMethods(connector source.Connector, order source.Order, allowsRanges bool) []iterator.Method {
 	capabilities := connector.Capabilities()
+	if !capabilities.HasRangeCursors(order) {
+		return nil
+	}
+	capabilities.CursorType, capabilities.OrderedBy = capabilities.RangeCursors.CursorType, source.Ordering{}
+	return slices.DeleteFunc(listMethods(connector, capabilities, order, allowsRanges), func(method iterator.Method) bool { return !method.HasKey })
+}
+
+func listMethods(connector source.Connector, capabilities source.Capabilities, order source.Order, allowsRanges bool) (methods []iterator.Method) {
 	add := func(class iterator.Class, hasKey bool, order source.Order, ordering source.Ordering) {
 		methods = append(methods, iterator.Method{
 			Class: class, HasKey: hasKey, CursorType: capabilities.CursorType, Order: order, Ordering: ordering,

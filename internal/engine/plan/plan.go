@@ -333,7 +333,8 @@ func (p *Plan) CheckSource(index int, capabilities *source.Capabilities) *source
 	case planned.checkScope(capabilities) != nil:
 		return planned.checkScope(capabilities)
 	case capabilities.AppliesWholeFilter: // The gateway checks the method, whatever its entry says.
-	case capabilities.CursorType != method.CursorType && method.CursorType != source.CursorOpaque:
+	case capabilities.IsRangeCursorType(method.CursorType):
+	case capabilities.CursorType != method.CursorType && (method.CursorType != source.CursorOpaque || capabilities.RangeCursors != nil):
 		return source.Errorf(api.SourceReconfigured, "its cursor_type changed")
 	case method.CursorType == source.CursorPageNumber && planned.FixedPageSize && capabilities.MaxPageSize != planned.Window:
 		return source.Errorf(api.SourceReconfigured, "its max_page_size changed from %d, which its page numbers depend on", planned.Window)

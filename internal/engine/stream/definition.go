@@ -66,6 +66,7 @@ func (d *Definition) BuildRequest(read *iterator.Read) source.PageRequest {
 		OmitsContent: d.OmitsContent, ReadsSequentially: d.Capabilities.ReadsSequentially,
 		KeepsSourceOrder: d.KeepsSourceOrder, UsesContract: d.UsesContract, KeyRules: d.KeyRules, RuleRevision: d.RuleRevision,
 		MaxFileMemoryBytes: d.MaxFileMemoryBytes, MaxFileBytes: d.MaxFileBytes, MaxTextBytes: d.MaxTextBytes,
+		UsesRangeCursors: d.Capabilities.IsRangeCursorType(d.CursorType),
 	}
 	if d.Class == iterator.ClassKeyset && d.Order != source.OrderSource && !read.IsReversed {
 		request.MaxHintBytes = max(min(d.MaxHintBytes, d.Capabilities.MaxHintBytes), 0)

@@ -65,7 +65,10 @@ func (s *siteStream) selectMethod(connector source.Connector) iterator.Method {
 
 // findMethod returns the method of class that gives the order of planned. In a time order, any source can continue from a key.
 func findMethod(connector source.Connector, planned iterator.Method, class iterator.Class) (_ iterator.Method, exists bool) {
-	methods := plan.ListStoredMethods(connector, planned.Order)
+	methods, cursorType := plan.ListStoredMethods(connector, planned.Order), connector.Capabilities().CursorType
+	if new(connector.Capabilities()).IsRangeCursorType(planned.CursorType) {
+		methods, cursorType = plan.ListStoredRangeCursorMethods(connector, planned.Order), planned.CursorType
+	}
 	index := slices.IndexFunc(methods, func(method iterator.Method) bool {
 		return method.Class == class && (planned.Ordering.Field == "" || method.Ordering == planned.Ordering)
 	})
@@ -76,7 +79,7 @@ func findMethod(connector source.Connector, planned iterator.Method, class itera
 		return iterator.Method{}, false
 	}
 	return iterator.Method{
-		Class: iterator.ClassOrdered, HasKey: true, CursorType: connector.Capabilities().CursorType,
+		Class: iterator.ClassOrdered, HasKey: true, CursorType: cursorType,
 		Order: planned.Order, Ordering: plan.GetTimeOrdering(planned.Order),
 	}, true
 }

@@ -30,14 +30,14 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 	for structType, expected := range map[reflect.Type]coverage{
 		reflect.TypeFor[source.Capabilities](): {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
-				"NullKeys ReadsSequentially IsUnverified MaxFileMemoryBytes FileLimit ClosedFields MaxPageSize FixedPageSize RowCost CursorType " +
+				"NullKeys ReadsSequentially IsUnverified MaxFileMemoryBytes FileLimit ClosedFields MaxPageSize FixedPageSize RowCost CursorType RangeCursors " +
 				"MaxCursorBytes MaxTimeCursorBytes MaxHintBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges PushesByField HasTimeInEveryRow",
 			local: "CursorFormat AppliesWholeFilter RequestsRunAhead SettingHashes ReportsStreamFormat MayOmitStreamFormat GatewaySettings",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules RuleRevision IsUnverified " +
 				"UsesContract ReadsSequentially StreamFormat ReplyStreamFormat MaxFileMemoryBytes MaxFileBytes MaxTextBytes MaxHintBytes",
-			local: "IsProbe Memory RetainedFields",
+			local: "IsProbe Memory RetainedFields UsesRangeCursors",
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount UIDValidity", local: "IsRequestInFlight Resume"},

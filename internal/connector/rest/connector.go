@@ -208,6 +208,9 @@ func (c *connector) formatCursorSettings(variables map[string]string) string {
 func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
 
 func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	if c.Preset == "jira" && request.RuleRevision == source.RuleRevisionFormat6 {
+		c = c.cloneWithoutJiraAddresses()
+	}
 	if len(request.Locators) > 0 {
 		return c.fetchLocatedRows(ctx, request, nil, yield)
 	}

@@ -225,6 +225,7 @@ func (r *rowReader) addDetailReply(ctx context.Context, draft *rowDraft, detail 
 	draft.servedDetails = append(draft.servedDetails, detail)
 	for _, member := range detail.members {
 		draft.collectValues(member, received.body)
+		draft.noteUnknownAddress(member.name, received.body)
 	}
 	draft.noteUnsearchableParts(detail.Unsearchable, received.body)
 	draft.listAttachments(detail.Attachments, received.body)

@@ -148,14 +148,19 @@ func (c *connector) mapRow(item gjson.Result) (*rowDraft, error) {
 	if c.partition != nil {
 		draft.appendTexts(c.Partitions.Field, c.partition.names...)
 	}
-	for name, path := range c.Response.UnknownAddresses {
-		if isTruthy(item.Get(path)) {
-			draft.readings.AddUnknownAddress(name)
-		}
+	for name := range c.Response.UnknownAddresses {
+		draft.noteUnknownAddress(name, item)
 	}
 	draft.noteUnsearchableParts(c.Response.Unsearchable, item)
 	draft.listAttachments(c.Response.Attachments, item)
 	return draft, nil
+}
+
+// noteUnknownAddress applies the path in response.unknown_addresses of the field name, if any, to parent, which fills that field.
+func (d *rowDraft) noteUnknownAddress(name string, parent gjson.Result) {
+	if path := d.owner.Response.UnknownAddresses[name]; path != "" && isTruthy(parent.Get(path)) {
+		d.readings.AddUnknownAddress(name)
+	}
 }
 
 // copyValue adds found as the member, in its own shape.

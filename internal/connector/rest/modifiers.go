@@ -11,6 +11,8 @@ func init() {
 	gjson.AddModifier("graph_parties", listGraphParties)
 	gjson.AddModifier("graph_lacks_address", lacksGraphAddress)
 	gjson.AddModifier("jira_custom_values", listCustomValues)
+	gjson.AddModifier("jira_parties", listJiraParties)
+	gjson.AddModifier("jira_lacks_address", lacksJiraAddress)
 	gjson.AddModifier("jira_mentions", listMentions)
 	gjson.AddModifier("display_values", listDisplayValues)
 	gjson.AddModifier("positive_integers", selectPositiveIntegers)

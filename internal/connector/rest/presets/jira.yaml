@@ -69,6 +69,11 @@ response:
         no such endpoint; check url. This preset reads Jira Cloud: Jira Data Center and Server have /rest/api/2/search instead,
         with paging.type offset
     - {status: 410, detail: Jira has removed this endpoint}
+  unknown_addresses:
+    author: fields.reporter|@jira_lacks_address
+    assignee: fields.assignee|@jira_lacks_address
+    creator: fields.creator|@jira_lacks_address
+    comment_author: "[comments.#.author,worklogs.#.author]|@flatten|@jira_lacks_address"
   fields:
     subject: fields.summary
     text: fields.description
@@ -76,10 +81,10 @@ response:
     tracker: fields.issuetype.name
     status: fields.status.name
     priority: fields.priority.name
-    author: fields.reporter.displayName
-    assignee: fields.assignee.displayName
+    author: fields.reporter|@jira_parties
+    assignee: fields.assignee|@jira_parties
     label: fields.labels
-    creator: fields.creator.displayName
+    creator: fields.creator|@jira_parties
     environment: fields.environment
     custom_text: ["fields|@jira_custom_values"]
     mention: ["renderedFields|@jira_mentions"]
@@ -96,7 +101,7 @@ details:
     total: total
     fields:
       comment_text: comments.#.body
-      comment_author: comments.#.author.displayName
+      comment_author: comments.#.author|@jira_parties
       mention: ["comments.#.renderedBody|@jira_mentions"]
   worklog:
     path: /rest/api/2/issue/{row.id}/worklog
@@ -105,7 +110,7 @@ details:
     if: fields.worklog.total
     rows: worklogs
     total: total
-    fields: {comment_text: worklogs.#.comment, comment_author: worklogs.#.author.displayName}
+    fields: {comment_text: worklogs.#.comment, comment_author: worklogs.#.author|@jira_parties}
     unsearchable: {names mentioned in work logs: 'worklogs.#(comment%"*[~*")'}
 attachments:
   path: /rest/api/2/attachment/content/{attachment.id}

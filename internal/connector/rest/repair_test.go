@@ -27,7 +27,7 @@ func replaceSettings(settings string) func(*sortedAPI, *sortedEntry) {
 
 func listRepairCases() map[string]repairCase {
 	const exactTotal, declaredCap = ", total: total", ", max_results: 60"
-	liftCap := func(mock *sortedAPI, entry *sortedEntry) { mock.resultCap = 0 }
+	liftCap := func(mock *sortedAPI, _ *sortedEntry) { mock.resultCap = 0 }
 	cases := map[string]repairCase{
 		"lifted cap below a total": {
 			mock: sortedAPI{rows: listSortedRows(0, 460, 3), resultCap: 400}, entry: sortedEntry{response: exactTotal}, repair: liftCap,

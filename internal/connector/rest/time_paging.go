@@ -81,16 +81,13 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 		} else if repeatedPageCount > maxRepeatedPageCount {
 			return nil, source.Errorf(api.SourceCursorLoop, "greater offsets return the same rows: the API ignores {offset}")
 		}
-		// Only an empty page can show the end of such an API, and a short page is probably followed by one.
-		mayBeLast := c.Paging.End == endEmptyPage && !read.isFull && !read.isLast && len(window.rows) == len(read.items) &&
-			!c.Response.MaxResults.isReached(read.endOffset)
 		var selected selection
 		selected, err = c.selectEntries(ctx, request, window, read)
 		switch {
 		case err != nil:
 		case len(selected.entries) > 0 || selected.isLast:
 			return c.buildTimeBatch(ctx, request, window, selected)
-		case selected.retry != nil && !mayBeLast:
+		case selected.retry != nil && !c.mayBeLastPage(window, read):
 			selected.retry.followsUntimedRow = window.position.followsUntimedRow
 			selected.retry.marksUntimedRows = window.position.marksUntimedRows
 			return &batch{next: source.NewCursor(string(selected.retry.encode()))}, nil
@@ -104,6 +101,12 @@ func (c *connector) readByTime(ctx context.Context, request source.PageRequest) 
 		}
 	}
 	return nil, err
+}
+
+// mayBeLastPage reports whether read, all of window, is a short page of an API whose end only an empty page can show.
+func (c *connector) mayBeLastPage(window *timeWindow, read *page) bool {
+	return c.Paging.End == endEmptyPage && !read.isFull && !read.isLast && len(window.rows) == len(read.items) &&
+		!c.Response.MaxResults.isReached(read.endOffset)
 }
 
 func (c *connector) newSeekCall(request source.PageRequest, window *timeWindow) call {

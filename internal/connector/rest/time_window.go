@@ -252,15 +252,8 @@ func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 	if setStart == start && end-start == 1 && consumed == 0 && w.rows[start].hasStatedTime {
 		return []entry{w.buildEntry(start, timeCursor{})}
 	}
-	// A row without a stated time can have joined this run from the next one, and then has an arbitrary membership.
 	anchorIndex := w.findAnchor(start, end)
-	hasInsertedMember := w.position.consumedCount > 0 && w.countMembers(start, end, consumed) > w.position.consumedCount
-	var unreadIndexes []int
-	for index := start; index < end; index++ {
-		if row := w.rows[index]; !consumed.contains(row.idHash) || (!row.hasStatedTime || hasInsertedMember) && index > anchorIndex {
-			unreadIndexes = append(unreadIndexes, index)
-		}
-	}
+	unreadIndexes, hasInsertedMember := w.listUnreadIndexes(start, end, consumed)
 	rows, basis := w.buildRunBasis(setStart, end)
 	switch {
 	case len(unreadIndexes) == 0:
@@ -299,6 +292,19 @@ func (w *timeWindow) buildRunEntries(start, end int, consumed tieSet) []entry {
 		}
 	}
 	return entries
+}
+
+// listUnreadIndexes returns the rows of the run from start to end that may be unread. An inserted row has an arbitrary membership in
+// consumed, and so has one without a stated time, which can have joined this run from the next one.
+func (w *timeWindow) listUnreadIndexes(start, end int, consumed tieSet) (indexes []int, hasInsertedMember bool) {
+	anchorIndex := w.findAnchor(start, end)
+	hasInsertedMember = w.position.consumedCount > 0 && w.countMembers(start, end, consumed) > w.position.consumedCount
+	for index := start; index < end; index++ {
+		if row := w.rows[index]; !consumed.contains(row.idHash) || (!row.hasStatedTime || hasInsertedMember) && index > anchorIndex {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes, hasInsertedMember
 }
 
 // countMembers returns the number of members of set that have a stated time, among the rows from start to end.

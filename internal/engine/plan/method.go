@@ -41,7 +41,7 @@ func ListWalkMethods(connector source.Connector, order source.Order, readsSequen
 	// Only the emulated cursors stay exact in a short run of ties that the source reorders.
 	if capabilities.OrdersTiesByID && CanSeekTime(connector) {
 		if ranged := listRangeCursorMethods(connector, order, allowsRanges); len(ranged) > 0 {
-			methods = append(ranged, methods[0])
+			methods = slices.Concat(ranged, methods[:1])
 		}
 	}
 	return slices.DeleteFunc(methods, func(method iterator.Method) bool { return readsSequentially && method.Class == iterator.ClassSeekable })

@@ -21,7 +21,10 @@ type Counts struct {
 	CountWithoutTime int64 `json:"count_without_time"`
 	// PendingSources lists the sources that are not counted to their end.
 	PendingSources []CountProgress `json:"pending_sources"`
-	// Complete is false if UnavailableSources has an entry. These and the following members mean the same as in PageInfo.
+	// WithheldCountsBySource is the part of CountsBySource that stands for content which a source has withheld, such as a refused
+	// folder. Such a row may not match, or may hide many matches. Notices names these sources too.
+	WithheldCountsBySource map[string]int64 `json:"withheld_counts_by_source,omitempty"`
+	// Complete is false if UnavailableSources or WithheldCountsBySource has an entry. The following members mean the same as in PageInfo.
 	Complete           bool            `json:"complete"`
 	UnavailableSources []SourceFailure `json:"unavailable_sources"`
 	SkippedSources     []SourceFailure `json:"skipped_sources"`

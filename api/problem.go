@@ -70,6 +70,8 @@ const (
 	SourceUnknownValue SourceCode = "unknown_value"
 	// SourcePartlyServed is the notice that a source's API may not serve all of its partitions, such as mailboxes.
 	SourcePartlyServed SourceCode = "partly_served"
+	// SourceWithheld is the notice that a count includes rows which stand for content that their source has withheld.
+	SourceWithheld SourceCode = "withheld"
 	// SourceMatching is the notice that a source applied terms of the query by its own rules, which fedsearch cannot widen.
 	SourceMatching SourceCode = "source_matching"
 	// SourceQueryReading is the notice, without a source, of how an ambiguous part of the query was read.

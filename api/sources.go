@@ -76,6 +76,8 @@ const (
 	StatusAddedSince   SourceStatus = "added_since"
 	StatusDropped      SourceStatus = "dropped"
 	StatusReconfigured SourceStatus = "reconfigured"
+	// StatusExcluded is that of a source that the source: terms of the query do not select.
+	StatusExcluded SourceStatus = "excluded"
 )
 
 // SourceExplanation says how one source takes part in a walk.

@@ -1,5 +1,7 @@
 package api
 
+import "slices"
+
 // Limits of a term report.
 const (
 	MaxTermCount = 2000
@@ -31,6 +33,13 @@ type TermCount struct {
 	Count     int64   `json:"count"`
 	// UniqueCount counts those that match no other term.
 	UniqueCount int64 `json:"unique_count"`
+	// WithheldCount is the part of Count that Counts.WithheldCountsBySource describes.
+	WithheldCount int64 `json:"withheld_count,omitempty"`
+}
+
+// HasWithheldRows reports whether any of counts has a WithheldCount.
+func HasWithheldRows(counts []TermCount) bool {
+	return slices.ContainsFunc(counts, func(each TermCount) bool { return each.WithheldCount > 0 })
 }
 
 // GetGroup returns the Source or the Custodian.

@@ -141,6 +141,8 @@ declare namespace Api {
     rows_scanned?: number;
     skipped_sources?: SourceFailure[];
     notices?: SourceFailure[];
+    withheld_counts_by_source?: Record<string, number>;
+    unavailable_sources?: SourceFailure[];
     counts_by_term?: TermCount[];
     counts_by_term_and_source?: TermCount[];
     counts_by_term_and_custodian?: TermCount[];
@@ -153,6 +155,7 @@ declare namespace Api {
     custodian?: string;
     count: number;
     unique_count: number;
+    withheld_count?: number;
   }
 
   interface Person {

@@ -76,6 +76,9 @@ func (f *countFlags) runCount(command *cobra.Command, arguments []string) (err e
 	switch {
 	case f.printJSON:
 		warnOfOmissions(command, last.SourceCount, last.SkippedSources, last.UnavailableSources)
+		if len(last.WithheldCountsBySource) > 0 {
+			command.PrintErrln("Warning: the count is incomplete, because a source has withheld content.")
+		}
 		err = terminal.WriteJSON(command.OutOrStdout(), last)
 	case last.CountsByTerm != nil:
 		err = f.printTermReport(command, last.Counts)

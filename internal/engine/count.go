@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -88,10 +90,25 @@ func (e *Engine) openCount(caller Caller, request api.SearchRequest) (*openedWal
 			return current, current.rewindCount(), nil
 		}
 	}
+	if tally.LacksWithheldCounts && (terms != nil || current.mayHaveWithheldRows(tally)) {
+		return current, current.rewindCount(), nil
+	}
 	if timeHash := current.hashTimeSettings(tally); timeHash != tally.TimeHash && timeHash != 0 && tally.TimeHash != 0 {
 		return current, current.rewindCount(), nil
 	}
 	return current, count.Progress{State: state, Tally: tally}, nil
+}
+
+// mayHaveWithheldRows reports whether tally has rows of a source that can withhold content.
+func (w *openedWalk) mayHaveWithheldRows(tally *count.Tally) bool {
+	for index, bound := range w.sources {
+		if bound != nil && tally.Counts[index] > 0 {
+			if _, listsParts := bound.capabilities.Schema.Find(query.UnsearchablePartsField); listsParts {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hashTimeSettings returns count.Tally.TimeHash for the present configuration, or 0 if that lacks a source with counted rows.
@@ -151,6 +168,9 @@ func (w *openedWalk) reportCount(progress count.Progress, isEnd bool, emit func(
 		}
 	}
 	if w.termReport != nil {
+		if isEnd {
+			report.Notices = append(report.Notices, w.listTermNotices(report.SkippedSources)...)
+		}
 		if err := w.termReport.addCounts(report, progress.Tally.Terms, w.engine.termKeys[0]); err != nil {
 			return err
 		}
@@ -170,7 +190,7 @@ func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 		Count: tally.Months.GetTotal(), CountsBySource: map[string]int64{}, CountsByMonth: map[string]int64{}, CountWithoutTime: tally.Months[count.NoMonth],
 		PendingSources: []api.CountProgress{}, UnavailableSources: w.appendDropped(w.listCountFailures(progress)),
 		Notices:        w.listNotices(),
-		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(unverifiedIndexes...), SourceCount: len(walkPlan.Sources), RowsScanned: progress.State.CountRowsScanned(),
+		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(unverifiedIndexes...), SourceCount: w.countSelectedSources(), RowsScanned: progress.State.CountRowsScanned(),
 	}
 	var uncountedIndexes []int
 	for index := range tally.Counts {
@@ -180,7 +200,8 @@ func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 	}
 	counts.UnreadRows = w.describeUnreadRows(&tally.UnreadCounts, uncountedIndexes)
 	counts.UnreadRowCount = counts.UnreadRows.GetRowCount()
-	counts.Complete = len(counts.UnavailableSources) == 0
+	addWithheldCounts(counts, tally.WithheldCounts, walkPlan.ListSourceNames())
+	counts.Complete = len(counts.UnavailableSources)+len(counts.WithheldCountsBySource) == 0
 	for month, rowCount := range tally.Months {
 		if month != count.NoMonth {
 			counts.CountsByMonth[month.String()] = rowCount
@@ -189,7 +210,7 @@ func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 	for index := range walkPlan.Sources {
 		name, state := walkPlan.Sources[index].Name, &progress.State.Sources[index]
 		isSkipped := slices.ContainsFunc(counts.SkippedSources, func(skipped api.SourceFailure) bool { return skipped.Source == name })
-		if state.Status != merge.Dropped && !isSkipped {
+		if state.Status != merge.Dropped && !isSkipped && !w.isExcluded(index) {
 			counts.CountsBySource[name] = tally.Counts[index]
 		}
 		if state.HasRemainingRows() {
@@ -197,4 +218,34 @@ func (w *openedWalk) describeCounts(progress count.Progress) *api.Counts {
 		}
 	}
 	return counts
+}
+
+// addWithheldCounts sets counts.WithheldCountsBySource from rowCounts, which is parallel to sourceNames, and adds the notice.
+func addWithheldCounts(counts *api.Counts, rowCounts []int64, sourceNames []string) {
+	var total int64
+	var names []string
+	for index, rowCount := range rowCounts {
+		if rowCount == 0 {
+			continue
+		}
+		if names == nil {
+			counts.WithheldCountsBySource = map[string]int64{}
+		}
+		counts.WithheldCountsBySource[sourceNames[index]] = rowCount
+		total, names = total+rowCount, append(names, sourceNames[index])
+	}
+	if total > 0 {
+		detail := fmt.Sprintf("the count is incomplete: %d of its rows stand for content that the source withheld, such as a refused folder or "+
+			"mailbox, and may be no match or many; unsearchable:true lists them", total)
+		counts.Notices = append(counts.Notices, newSharedNotice(api.SourceWithheld, detail, names))
+	}
+}
+
+// newSharedNotice returns one notice for all of sourceNames.
+func newSharedNotice(code api.SourceCode, detail string, sourceNames []string) api.SourceFailure {
+	notice := api.SourceFailure{Source: sourceNames[0], Code: code, Detail: detail}
+	if len(sourceNames) > 1 {
+		notice.Sources = sourceNames
+	}
+	return notice
 }

@@ -119,6 +119,8 @@ func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplana
 	switch failure := w.checkSource(index); {
 	case state.Status == merge.Dropped:
 		entry.Status, entry.Detail = api.StatusDropped, w.describeDropped(index).Detail
+	case w.isExcluded(index):
+		entry.Status, entry.Detail = api.StatusExcluded, "the source: terms of the query do not select it"
 	case planned.IsEmpty && parsed.DescribeMismatch(planned.Schema) != "":
 		entry.Status, entry.Detail = api.StatusNoSuchField, parsed.DescribeMismatch(planned.Schema)
 	case failure != nil:
@@ -141,6 +143,22 @@ func (w *openedWalk) explainSource(index int, isDeferred bool) api.SourceExplana
 		entry.Status = api.StatusActive
 	}
 	return entry
+}
+
+// isExcluded reports whether the source: terms of the query leave out the source at index, which the walk has not dropped.
+func (w *openedWalk) isExcluded(index int) bool {
+	planned := &w.token.Plan.Sources[index]
+	return planned.IsEmpty && w.token.State.Sources[index].Status != merge.Dropped && w.token.Plan.Query.ForSource(planned.Name).ExcludesSource(planned.Schema)
+}
+
+// countSelectedSources returns the number of the walk's sources that its query does not exclude.
+func (w *openedWalk) countSelectedSources() (sourceCount int) {
+	for index := range w.token.Plan.Sources {
+		if !w.isExcluded(index) {
+			sourceCount++
+		}
+	}
+	return sourceCount
 }
 
 // explainOtherSources lists the configured sources that are not in the walk.

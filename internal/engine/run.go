@@ -204,7 +204,7 @@ func (w *openedWalk) buildPage(merged *merge.Page, pageToken string, rowOffset i
 	page.PageInfo = api.PageInfo{
 		PageToken: pageToken, RowOffset: rowOffset, StartTime: w.formatStartTime(), StopReason: merged.StopReason, RowsScanned: merged.Next.CountRowsScanned(),
 		UnavailableSources: w.listUnavailable(merged.Failures), DeferredSources: []string{},
-		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(merged.UnverifiedIndexes...), SourceCount: len(walkPlan.Sources),
+		SkippedSources: listSkipped(walkPlan), UnverifiedSources: w.listUnverified(merged.UnverifiedIndexes...), SourceCount: w.countSelectedSources(),
 	}
 	page.Notices = w.listNotices()
 	page.Complete = len(page.UnavailableSources) == 0

@@ -77,6 +77,11 @@ func (t *term) resolveField(schema Schema) (field Field, mismatch string, isKnow
 	return Field{}, "", false
 }
 
+// ExcludesSource reports whether the source: terms alone make q false for the source of ForSource, which has schema.
+func (q *Query) ExcludesSource(schema Schema) bool {
+	return q.newBinder(schema).excludesSource(q.root, false)
+}
+
 // DescribeMismatch says why q is false for every row of a source with schema. It returns "" if the source lacks
 // nothing that q needs, as for unsearchable:true where every row can be read.
 func (q *Query) DescribeMismatch(schema Schema) string {

@@ -5,6 +5,10 @@ import (
 	"slices"
 )
 
+// TimesMember is the member in which a connector lists the times of a row that has several, such as a file with its own dates. It
+// exists only under a KindTermList, whose terms can each hold for another one.
+const TimesMember = "alternative_times"
+
 // WithTerms returns the query of a term report: q AND a KindTermList of terms. Its GetText is still that of q.
 func (q *Query) WithTerms(terms []*Query) *Query {
 	extended := *q

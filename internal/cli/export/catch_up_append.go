@@ -94,6 +94,7 @@ func (a *passAppender) appendRows(outputDigest hash.Hash) error {
 	}
 	a.manifest.Content, a.manifest.RowCounts = a.base.Content, map[string]int64{}
 	maps.Copy(a.manifest.RowCounts, a.base.RowCounts)
+	maps.DeleteFunc(a.manifest.RowCounts, func(_ string, rowCount int64) bool { return rowCount == 0 }) // mergeBase adds the searched ones.
 	writer := bufio.NewWriterSize(io.MultiWriter(io.NewOffsetWriter(a.output, a.base.ByteCount), outputDigest), fileBufferBytes)
 	for stored, err := range a.iterateWrittenRows() {
 		if err != nil {

@@ -80,7 +80,11 @@ func (m *Manifest) mergeBase(base *Manifest, pass *CatchUp) {
 		m.SourcesSearched[index].addBase(base)
 	}
 	for _, earlier := range base.SourcesSearched {
-		if m.findSearchedSource(earlier.Source) == nil {
+		// Version 0.7.0 listed a source that the query excludes as searched.
+		isExcluded := func(omitted OmittedSource) bool {
+			return omitted.Source == earlier.Source && omitted.Reason == api.StatusExcluded
+		}
+		if m.findSearchedSource(earlier.Source) == nil && !slices.ContainsFunc(m.SourcesLeftOut, isExcluded) {
 			m.SourcesSearched = append(m.SourcesSearched, earlier)
 			pass.UncheckedSources = uniteNames(pass.UncheckedSources, []string{earlier.Source})
 		}

@@ -125,12 +125,12 @@ type OmittedSource struct {
 }
 
 // ListIncompleteReasons says what the export lacks of what was requested: each selected source that was left out,
-// whatever the cause, each of those that gave rows before, each changed scope, withheld content, and each original that was not saved.
+// unless the query excludes it, each of those that gave rows before, each changed scope, withheld content, and each original that was not saved.
 func (m *Manifest) ListIncompleteReasons() []string {
 	selection := namepattern.Parse(m.SelectedSources)
 	namesByReason := map[api.SourceStatus][]string{}
 	for _, omitted := range m.SourcesLeftOut {
-		if isSelected(selection, omitted.Source) {
+		if isSelected(selection, omitted.Source) && omitted.Reason != api.StatusExcluded {
 			namesByReason[omitted.Reason] = append(namesByReason[omitted.Reason], omitted.Source)
 		}
 	}
@@ -214,7 +214,7 @@ func isSelected(selection namepattern.List, name string) bool {
 
 // isWalkStatus reports whether a source with status was selected when the walk began.
 func isWalkStatus(status api.SourceStatus) bool {
-	return status != api.StatusNoAccess && status != api.StatusNotSelected && status != api.StatusAddedSince
+	return status != api.StatusNoAccess && status != api.StatusNotSelected && status != api.StatusAddedSince && status != api.StatusExcluded
 }
 
 // explainSources stands in for summary.Sources, which a stored checkpoint or the stream of an older node may lack.

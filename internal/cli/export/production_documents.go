@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/microsoft"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -36,7 +37,7 @@ var (
 	}
 	// fieldsByColumn lists, for a column of the load file, the fields of which the first with a value fills it.
 	fieldsByColumn = map[string][]string{
-		"CUSTODIAN": {query.CustodianField}, "DATETIME": {"time"}, "FROM": {"from", "sender", "author"}, "TO": {"to", "recipients"},
+		"DATETIME": {"time"}, "FROM": {"from", "sender", "author"}, "TO": {"to", "recipients"},
 		"CC": {"cc"}, "BCC": {"bcc"}, "SUBJECT": {"subject", "title"}, "MESSAGEID": {"message_id"}, "THREAD": {"thread"},
 	}
 )
@@ -100,6 +101,9 @@ func readColumns(fields *record.Record) map[string]string {
 				break
 			}
 		}
+	}
+	if custodians := match.AppendCustodians(nil, fields.GetValue(query.CustodianField)); custodians != nil {
+		valueByColumn["CUSTODIAN"] = strings.Join(custodians, "; ")
 	}
 	return valueByColumn
 }

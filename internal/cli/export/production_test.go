@@ -191,3 +191,10 @@ func TestProductionSeparatesTheAttachmentsOfOutlookMessages(t *testing.T) {
 			[]string{child["FILENAME"], child["NATIVE"], child["PARENTDOC"], child["BEGATTACH"]})
 	}
 }
+
+func TestProductionNamesAMailboxOnce(t *testing.T) {
+	f := newProductionFixture(t, 1, nil)
+	f.handler.Rows[0].Fields = []byte(`{"custodian":["dana@north.example","dana"]}`)
+	f.runExport()
+	assert.Equal(t, "dana@north.example", f.readDocuments()[0]["CUSTODIAN"])
+}

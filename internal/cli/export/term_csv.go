@@ -12,13 +12,22 @@ func FormatTermCSV(groupName string, cells []api.TermCount) []byte {
 	if groupName != "" {
 		buffer = append(buffer, groupName+","...)
 	}
-	buffer = append(buffer, "count,unique_count\r\n"...)
+	buffer = append(buffer, "count,unique_count"...)
+	hasWithheldColumn := api.HasWithheldRows(cells)
+	if hasWithheldColumn {
+		buffer = append(buffer, ",withheld_count"...)
+	}
+	buffer = append(buffer, "\r\n"...)
 	for _, cell := range cells {
 		buffer = encoder.appendTextCell(buffer, []byte(cell.Term))
 		if groupName != "" {
 			buffer = encoder.appendTextCell(append(buffer, ','), []byte(cell.GetGroup()))
 		}
-		buffer = fmt.Appendf(buffer, ",%d,%d\r\n", cell.Count, cell.UniqueCount)
+		buffer = fmt.Appendf(buffer, ",%d,%d", cell.Count, cell.UniqueCount)
+		if hasWithheldColumn {
+			buffer = fmt.Appendf(buffer, ",%d", cell.WithheldCount)
+		}
+		buffer = append(buffer, "\r\n"...)
 	}
 	return buffer
 }

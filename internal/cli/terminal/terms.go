@@ -24,16 +24,20 @@ func (t TermTable) Format() string {
 		countWidth, groupWidth = max(countWidth, len(humanize.Comma(cell.Count))), max(groupWidth, len([]rune(formatGroup(cell))))
 	}
 	var table strings.Builder
-	writeLine := func(count, uniqueCount, group, term string) {
+	hasWithheldColumn := api.HasWithheldRows(t.Cells)
+	writeLine := func(count, uniqueCount, withheldCount, group, term string) {
 		fmt.Fprintf(&table, "%*s  %*s  ", countWidth, count, countWidth, uniqueCount)
+		if hasWithheldColumn {
+			fmt.Fprintf(&table, "%*s  ", max(countWidth, len("WITHHELD")), withheldCount)
+		}
 		if t.GroupName != "" {
 			fmt.Fprintf(&table, "%-*s  ", groupWidth, group)
 		}
 		table.WriteString(term + "\n")
 	}
-	writeLine("ROWS", "UNIQUE", groupHeading, "TERM")
+	writeLine("ROWS", "UNIQUE", "WITHHELD", groupHeading, "TERM")
 	for _, cell := range t.Cells {
-		writeLine(humanize.Comma(cell.Count), humanize.Comma(cell.UniqueCount), formatGroup(cell), Sanitize(cell.Term))
+		writeLine(humanize.Comma(cell.Count), humanize.Comma(cell.UniqueCount), humanize.Comma(cell.WithheldCount), formatGroup(cell), Sanitize(cell.Term))
 	}
 	return table.String() + "\n"
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -164,14 +165,19 @@ func (c *sourceCounter) checkProgress(stall *merge.Stall, batch *iterator.Batch)
 func (c *sourceCounter) addBatch(batch *iterator.Batch) error {
 	added, addedTerms := Histogram{}, c.terms.newEmpty()
 	row := record.Record{Members: []record.Member{{Name: []byte(source.TimeField)}}}
+	var summary match.Summary
+	var withheldCount int64
 	for index := range batch.Matches {
 		match, month := &batch.Matches[index], NoMonth
 		if c.hasMarkedRows = match.MayRepeat; match.MayRepeat {
 			return source.Errorf(api.SourceChanged, "its rows moved during the count, so that row %d may have been counted before", c.state.RowCount+int64(match.Index)+1)
 		}
-		var isValid bool
-		if row.Members[0].Value, isValid = addedTerms.addMatch(c.index, match.Fields); !isValid {
+		if !summary.Parse(match.Fields, c.terms.getTermCount()) {
 			return source.Errorf(api.SourceInvalidResponse, "a match does not say which terms it has")
+		}
+		addedTerms.addMatch(c.index, &summary)
+		if row.Members[0].Value = summary.Time; summary.IsWithheld {
+			withheldCount++
 		}
 		if rowTime, hasTime, err := row.GetTime(); hasTime && err == nil {
 			month = getMonth(rowTime)
@@ -191,6 +197,7 @@ func (c *sourceCounter) addBatch(batch *iterator.Batch) error {
 		progress.Tally.Terms.add(addedTerms, 1)
 		progress.Tally.UnreadCounts.Add(&addedUnread, 1)
 		progress.Tally.Counts[c.index] += int64(len(batch.Matches))
+		progress.Tally.WithheldCounts[c.index] += withheldCount
 		progress.State.Sources[c.index] = c.state
 		progress.Tally.IsUnverified[c.index] = progress.Tally.IsUnverified[c.index] || batch.IsUnverified
 	})
@@ -204,7 +211,7 @@ func (c *sourceCounter) replaceTally(months Histogram, end merge.SourceState) {
 		progress.Tally.Months.add(months, 1)
 		progress.Tally.Terms.add(c.terms, -1)
 		progress.Tally.UnreadCounts.Add(&c.unreadCounts, -1)
-		progress.Tally.IsUnverified[c.index] = false
+		progress.Tally.IsUnverified[c.index], progress.Tally.WithheldCounts[c.index] = false, 0
 		progress.Tally.Counts[c.index], progress.State.Sources[c.index] = months.GetTotal(), end
 	})
 	c.months, c.terms, c.unreadCounts = months, c.terms.newEmpty(), source.UnreadCounts{}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query/match"
-	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 const (
@@ -18,18 +17,25 @@ const (
 	maxCustodianBytes     = 256
 )
 
-// Hits counts the rows that match a term, and those that match no other.
-type Hits struct{ Count, UniqueCount int64 }
+// Hits counts the rows that match a term, those that match no other, and those whose content the source has withheld.
+type Hits struct{ Count, UniqueCount, WithheldCount int64 }
+
+func (h Hits) describe(term string) api.TermCount {
+	return api.TermCount{Term: term, Count: h.Count, UniqueCount: h.UniqueCount, WithheldCount: h.WithheldCount}
+}
 
 // TermTable holds the hits of each term in one group of rows, by the index of the term.
 type TermTable map[int]Hits
 
-func (t TermTable) addRow(termIndexes []int) {
-	for _, index := range termIndexes {
+func (t TermTable) addRow(row *match.Summary) {
+	for _, index := range row.TermIndexes {
 		hits := t[index]
 		hits.Count++
-		if len(termIndexes) == 1 {
+		if len(row.TermIndexes) == 1 {
 			hits.UniqueCount++
+		}
+		if row.IsWithheld {
+			hits.WithheldCount++
 		}
 		t[index] = hits
 	}
@@ -37,7 +43,7 @@ func (t TermTable) addRow(termIndexes []int) {
 
 func (t TermTable) add(other TermTable, sign int64) {
 	for index, added := range other {
-		sum := Hits{t[index].Count + sign*added.Count, t[index].UniqueCount + sign*added.UniqueCount}
+		sum := Hits{t[index].Count + sign*added.Count, t[index].UniqueCount + sign*added.UniqueCount, t[index].WithheldCount + sign*added.WithheldCount}
 		if t[index] = sum; sum.Count == 0 {
 			delete(t, index)
 		}
@@ -53,7 +59,6 @@ type TermTally struct {
 	ByCustodian          map[string]TermTable
 	HasTooManyCustodians bool
 
-	summary            match.Summary
 	custodians         []string
 	custodianCellCount int
 }
@@ -88,32 +93,34 @@ func getTable[Key comparable](tables map[Key]TermTable, key Key) TermTable {
 	return table
 }
 
-// addMatch counts a row of the source at sourceIndex by the result of match.Matcher.SummarizeRow, and returns the JSON value of its
-// time. t may be nil.
-func (t *TermTally) addMatch(sourceIndex int, summary []byte) (rowTime []byte, isValid bool) {
+// getTermCount returns 0 if t is nil.
+func (t *TermTally) getTermCount() int {
 	if t == nil {
-		return summary, true
+		return 0
 	}
-	if !t.summary.Parse(summary, t.TermCount) {
-		return nil, false
+	return t.TermCount
+}
+
+// addMatch counts a row of the source at sourceIndex. t may be nil.
+func (t *TermTally) addMatch(sourceIndex int, row *match.Summary) {
+	if t == nil {
+		return
 	}
-	getTable(t.BySource, sourceIndex).addRow(t.summary.TermIndexes)
-	t.custodians = t.custodians[:0]
-	for scalar := range record.IterateScalars(t.summary.Custodian) {
-		name := record.FormatValue(scalar)
-		if name = name[:match.FindWordBoundary(name, maxCustodianBytes)]; name != "" && !slices.Contains(t.custodians, name) {
-			t.custodians = append(t.custodians, name)
-		}
+	getTable(t.BySource, sourceIndex).addRow(row)
+	t.custodians = match.AppendCustodians(t.custodians[:0], row.Custodian)
+	for index, name := range t.custodians {
+		t.custodians[index] = name[:match.FindWordBoundary(name, maxCustodianBytes)]
 	}
+	slices.Sort(t.custodians)
+	t.custodians = slices.Compact(t.custodians)
 	if len(t.custodians) == 0 {
 		t.custodians = append(t.custodians, "")
 	}
 	for _, name := range t.custodians {
 		table := getTable(t.ByCustodian, name)
-		table.addRow(t.summary.TermIndexes)
+		table.addRow(row)
 		table[anyTerm] = Hits{Count: table[anyTerm].Count + 1}
 	}
-	return t.summary.Time, true
 }
 
 // add adds other times sign, which is 1 or -1. Both may be nil.
@@ -149,7 +156,7 @@ func (t *TermTally) Describe(terms, sourceNames []string, isFinal bool) (counts 
 		total.add(table, 1)
 	}
 	for index, term := range terms {
-		counts.CountsByTerm = append(counts.CountsByTerm, api.TermCount{Term: term, Count: total[index].Count, UniqueCount: total[index].UniqueCount})
+		counts.CountsByTerm = append(counts.CountsByTerm, total[index].describe(term))
 	}
 	if !isFinal {
 		return counts
@@ -169,7 +176,7 @@ func listCells[Key cmp.Ordered](tables map[Key]TermTable, terms []string, setKey
 	for _, key := range slices.Sorted(maps.Keys(tables)) {
 		for index, hits := range tables[key] {
 			if index != anyTerm {
-				cell := api.TermCount{Term: terms[index], Count: hits.Count, UniqueCount: hits.UniqueCount}
+				cell := hits.describe(terms[index])
 				setKey(&cell, key)
 				cellsByTerm[index] = append(cellsByTerm[index], cell)
 			}

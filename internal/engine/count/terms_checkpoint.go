@@ -40,35 +40,36 @@ type TermState struct {
 	Tally *TermTally
 }
 
-// storedTermState is the JSON form of a TermState. A table is a list of triples: the distance from the previous index of
-// a term, Count and UniqueCount.
+// storedTermState is the JSON form of a TermState. A table has four numbers for each term: the distance from the previous
+// index of a term, Count, UniqueCount and WithheldCount. Version 0.7.0 wrote neither the last one nor HasWithheldCounts.
 type storedTermState struct {
 	Checkpoint           string             `json:"checkpoint"`
 	Terms                []StoredTerm       `json:"terms"`
 	BySource             map[int][]int64    `json:"by_source"`
 	ByCustodian          map[string][]int64 `json:"by_custodian"`
 	HasTooManyCustodians bool               `json:"too_many_custodians"`
+	HasWithheldCounts    bool               `json:"withheld_counts"`
 }
 
 func encodeTables[Key comparable](tables map[Key]TermTable) map[Key][]int64 {
 	encoded := make(map[Key][]int64, len(tables))
 	for key, table := range tables {
-		triples, previous := make([]int64, 0, 3*len(table)), 0
+		numbers, previous := make([]int64, 0, 4*len(table)), 0
 		for _, index := range slices.Sorted(maps.Keys(table)) {
-			triples, previous = append(triples, int64(index-previous), table[index].Count, table[index].UniqueCount), index
+			numbers, previous = append(numbers, int64(index-previous), table[index].Count, table[index].UniqueCount, table[index].WithheldCount), index
 		}
-		encoded[key] = triples
+		encoded[key] = numbers
 	}
 	return encoded
 }
 
 func decodeTables[Key comparable](encoded map[Key][]int64) map[Key]TermTable {
 	tables := make(map[Key]TermTable, len(encoded))
-	for key, triples := range encoded {
+	for key, numbers := range encoded {
 		table := getTable(tables, key)
-		for index := 0; len(triples) >= 3; triples = triples[3:] {
-			index += int(triples[0])
-			table[index] = Hits{Count: triples[1], UniqueCount: triples[2]}
+		for index := 0; len(numbers) >= 4; numbers = numbers[4:] {
+			index += int(numbers[0])
+			table[index] = Hits{Count: numbers[1], UniqueCount: numbers[2], WithheldCount: numbers[3]}
 		}
 	}
 	return tables
@@ -86,7 +87,7 @@ func (s *TermState) Seal(key []byte, checkpoint string) (string, error) {
 	compressor, _ := flate.NewWriter(&payload, flate.BestSpeed) // The level is valid.
 	err := json.NewEncoder(compressor).Encode(storedTermState{
 		Checkpoint: checkpoint, Terms: s.Terms, BySource: encodeTables(s.Tally.BySource), ByCustodian: encodeTables(s.Tally.ByCustodian),
-		HasTooManyCustodians: s.Tally.HasTooManyCustodians,
+		HasTooManyCustodians: s.Tally.HasTooManyCustodians, HasWithheldCounts: true,
 	})
 	if err := errors.Join(err, compressor.Close()); err != nil {
 		return "", fmt.Errorf("encode the counts by term: %w", err)
@@ -112,6 +113,9 @@ func OpenTermState(keys [][]byte, text string) (checkpoint string, state *TermSt
 			return "", nil, fmt.Errorf("decode its counts by term: %w", err)
 		}
 		state = &TermState{Terms: stored.Terms, Tally: NewTermTally(len(stored.Terms))}
+		if !stored.HasWithheldCounts { // The count starts again, since Tally.LacksWithheldCounts is true.
+			return stored.Checkpoint, state, nil
+		}
 		state.Tally.add(&TermTally{
 			BySource: decodeTables(stored.BySource), ByCustodian: decodeTables(stored.ByCustodian), HasTooManyCustodians: stored.HasTooManyCustodians,
 		}, 1)

@@ -79,6 +79,7 @@ func encodeTally(tally *count.Tally, walkPlan *plan.Plan, state *merge.State) []
 	if codec.CodeFlag(state != nil) {
 		codePositions(codec, walkPlan, state.Clone().Sources)
 	}
+	codeWithheldCounts(codec, tally)
 	return codec.Writer.Finish()
 }
 
@@ -147,7 +148,9 @@ func (r *KeyRing) OpenTally(t *Token, pageToken, sealedTally string) (*count.Tal
 			}
 			tally.TimeHash = uint16(reader.ReadBits(16))
 			codeUnreadCounts(&bitstream.Codec{Reader: reader}, tally)
-			return tally, cmp.Or(err, t.readPositions(&bitstream.Codec{Reader: reader}))
+			err = cmp.Or(err, t.readPositions(&bitstream.Codec{Reader: reader}))
+			codeWithheldCounts(&bitstream.Codec{Reader: reader}, tally)
+			return tally, err
 		}
 	}
 	return nil, errors.New("the signature of its counts does not match: it was altered or truncated")
@@ -162,6 +165,22 @@ func codeUnreadCounts(codec *bitstream.Codec, tally *count.Tally) {
 	for reason := range tally.UnreadCounts {
 		if codec.CodeFlag(tally.UnreadCounts[reason] > 0) {
 			codec.CodeSized(&tally.UnreadCounts[reason])
+		}
+	}
+}
+
+// codeWithheldCounts writes or reads the end of a checkpoint. One before format 7 lacks it, and its first bit reads as false.
+// After a restart of a source, readPositions does not reach it, and the count starts again in any case.
+func codeWithheldCounts(codec *bitstream.Codec, tally *count.Tally) {
+	if tally.LacksWithheldCounts = !codec.CodeFlag(true); tally.LacksWithheldCounts {
+		return
+	}
+	if !codec.CodeFlag(slices.ContainsFunc(tally.WithheldCounts, func(rowCount int64) bool { return rowCount > 0 })) {
+		return
+	}
+	for index := range tally.WithheldCounts {
+		if codec.CodeFlag(tally.WithheldCounts[index] > 0) {
+			codec.CodeSized(&tally.WithheldCounts[index])
 		}
 	}
 }

@@ -2,10 +2,8 @@ package match
 
 import (
 	"slices"
-	"strconv"
 
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 // maxSignedNeedleCount is where a signature proves too few needles absent to pay for its pass.
@@ -118,76 +116,4 @@ func (f *textField) listPossibleHits(state *evaluation) (ids []int) {
 		}
 	}
 	return ids
-}
-
-// Summary is what a term report keeps of a match.
-type Summary struct {
-	// Time and Custodian are JSON values, or nil.
-	Time, Custodian []byte
-	// TermIndexes lists, sorted, the terms that the row matches or may match.
-	TermIndexes []int
-
-	row record.Record
-}
-
-// SummarizeRow returns what a count needs of row, which m has accepted: the JSON value of its time, or if the filter has a
-// query.KindTermList, the object that ParseSummary reads. m may be nil. The result does not point into row.
-func (m *Matcher) SummarizeRow(row *record.Record) []byte {
-	rowTime := row.GetValue("time")
-	if m == nil || m.termList == nil {
-		return slices.Clone(rowTime)
-	}
-	var custodian []byte
-	if name := m.termList.filter.GetCustodianField(); name != "" {
-		custodian = row.GetValue(name)
-	}
-	const overheadBytes = 64
-	summary := append(make([]byte, 0, overheadBytes+len(rowTime)+len(custodian)), `{"terms":[`...)
-	if names := ListUnsearchedFields(row); len(names) > 0 {
-		m = Compile(m.termList.filter.MapListedTerms(func(listed query.Filter) query.Filter {
-			return listed.AssumeValues(func(name string) bool { return slices.Contains(names, name) }, true)
-		}))
-	}
-	summary = append(m.appendTermIndexes(summary, row), ']')
-	if rowTime != nil {
-		summary = append(append(summary, `,"time":`...), rowTime...)
-	}
-	if custodian != nil {
-		summary = append(append(summary, `,"custodian":`...), custodian...)
-	}
-	return append(summary, '}')
-}
-
-func (m *Matcher) appendTermIndexes(buffer []byte, row *record.Record) []byte {
-	if m.termList == nil { // No term can match.
-		return buffer
-	}
-	state := m.startEvaluation(row, GetReadings(row))
-	defer state.release()
-	m.startExactPass(state)
-	separator := ""
-	for _, index := range m.termList.listCandidates(state) {
-		if m.termList.terms[index].evaluate(state) != truthFalse {
-			buffer, separator = strconv.AppendInt(append(buffer, separator...), int64(index), 10), ","
-		}
-	}
-	return buffer
-}
-
-// Parse sets s from the result of SummarizeRow for a list of termCount terms. s then points into text.
-func (s *Summary) Parse(text []byte, termCount int) (isValid bool) {
-	row := &s.row
-	s.TermIndexes = s.TermIndexes[:0]
-	if _, err := row.ParseFields(text); err != nil {
-		return false
-	}
-	for scalar := range record.IterateScalars(row.GetValue("terms")) {
-		index, err := strconv.Atoi(string(scalar))
-		if err != nil || index < 0 || index >= termCount {
-			return false
-		}
-		s.TermIndexes = append(s.TermIndexes, index)
-	}
-	s.Time, s.Custodian = row.GetValue("time"), row.GetValue("custodian")
-	return len(s.TermIndexes) > 0
 }

@@ -27,6 +27,8 @@ type timeSelector struct {
 	residual, possible, anyTime *match.Matcher
 	// timePredicates holds one matcher for each predicate on the time.
 	timePredicates []*match.Matcher
+	// hasDatedTerms is true if a term of a report reads the time, so that the first time for which residual holds does not suffice.
+	hasDatedTerms bool
 }
 
 // newTimeSelector returns nil if residual does not read the time.
@@ -36,6 +38,9 @@ func newTimeSelector(residual query.Filter) *timeSelector {
 	}
 	possible := residual.AssumeValues(isContentField, true)
 	s := &timeSelector{residual: match.Compile(residual), possible: match.Compile(possible), anyTime: match.Compile(possible.AssumeAnyValue(isTimeField, true))}
+	if terms, hasTerms := residual.FindTermList(); hasTerms {
+		s.hasDatedTerms = slices.ContainsFunc(terms.ListFields(), isTimeField)
+	}
 	residual.MapPredicates(func(leaf query.Filter) query.Filter {
 		if isTimeField(leaf.Predicate.Field) {
 			s.timePredicates = append(s.timePredicates, match.Compile(leaf))
@@ -69,6 +74,13 @@ func (s *timeSelector) listCandidates(uploadTime time.Time, dates []time.Time) (
 // first date of result for which it holds. If there is none and a date may be missing, the row names its time as unsearchable, so
 // that it counts as unread.
 func (o *operation) buildTimedRow(document rowfit.Document, result *extract.Result, row *record.Record) error {
+	if o.times != nil && o.times.hasDatedTerms {
+		times := rowfit.Member{Name: query.TimesMember}
+		for _, date := range o.times.listCandidates(document.Time, result.Dates) {
+			times.Values = append(times.Values, date.UTC().Format(time.RFC3339Nano))
+		}
+		document.Members = append(slices.Clip(document.Members), times)
+	}
 	if err := document.BuildRow(row, o.capabilities.MaxRowBytes, o.Residual); err != nil || o.times == nil || o.times.residual.Match(row) {
 		return err
 	}

@@ -234,7 +234,7 @@ func (o *operation) describeEntry(current *entry) (passesFilter bool, _ error) {
 		return false, err
 	}
 	current.needsContent = o.possible != nil && o.possible.Match(row) && (!o.OmitsContent || !o.certain.Match(row))
-	current.needsDates = o.times != nil && !o.times.possible.Match(row)
+	current.needsDates = o.times != nil && (o.times.hasDatedTerms || !o.times.possible.Match(row))
 	if current.needsDates {
 		current.needsContent = o.times.anyTime.Match(row)
 	}

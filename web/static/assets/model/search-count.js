@@ -252,11 +252,14 @@ function formatExtent(screen) {
  * @param {Api.Counts} counts
  * @param {string} period
  */
-function describeResult({ count_without_time: undatedCount, complete, unverified_sources = [] }, period) {
+function describeResult(counts, period) {
+  const { count_without_time: undatedCount, complete, unavailable_sources = [], unverified_sources = [] } = counts;
+  const withheldNames = Object.keys(counts.withheld_counts_by_source ?? {});
   const remarks = [
     `Counted ${period}`,
     undatedCount > 0 && `${formatNumber(undatedCount)} without a time`,
-    !complete && "Some sources are left out",
+    !complete && (unavailable_sources.length > 0 || withheldNames.length === 0) && "Some sources are left out",
+    withheldNames.length > 0 && `Incomplete, because ${formatNames(withheldNames)} withheld content`,
     unverified_sources.length > 0 && `${formatCount(unverified_sources.length, "source")} unverified`,
   ];
   return remarks.filter(Boolean).join(". ");

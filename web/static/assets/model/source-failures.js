@@ -21,6 +21,7 @@ const FAILURE_LABELS = {
   unknown_value: "Unknown name",
   source_matching: "Matched by its own rules",
   query_reading: "How the query was read",
+  withheld: "Content withheld",
   partly_served: "Partly covered",
   authentication_failed: "Login rejected",
 };

@@ -22,6 +22,7 @@ const STATUS_LABELS = {
   no_access: ["No access", "error"],
   no_such_field: ["No such field", "neutral"],
   not_selected: ["Not selected", "neutral"],
+  excluded: ["Excluded by the query", "neutral"],
   added_since: ["Added since", "warning"],
   dropped: ["Left out", "warning"],
   reconfigured: ["Reconfigured", "error"],

@@ -104,16 +104,25 @@ export class TermReport {
   }
 
   /**
+   * @param {GroupName} groupName
+   * @returns {("count" | "unique_count" | "withheld_count")[]}
+   */
+  listCountColumns(groupName) {
+    const hasWithheldRows = this.listCells(groupName).some((cell) => cell.withheld_count);
+    return hasWithheldRows ? ["count", "unique_count", "withheld_count"] : ["count", "unique_count"];
+  }
+
+  /**
    * Returns what `fedsearch count --csv` prints.
    * @param {GroupName} groupName
    */
   formatCsv(groupName) {
     const groupNames = groupName ? [groupName] : [];
+    const columns = this.listCountColumns(groupName);
     const rows = this.listCells(groupName).map((cell) => [
       ...[cell.term, ...groupNames.map((name) => cell[name] ?? "")].map(formatTextCell),
-      cell.count,
-      cell.unique_count,
+      ...columns.map((name) => cell[name] ?? 0),
     ]);
-    return [["term", ...groupNames, "count", "unique_count"], ...rows].map((cells) => `${cells}\r\n`).join("");
+    return [["term", ...groupNames, ...columns], ...rows].map((cells) => `${cells}\r\n`).join("");
   }
 }

@@ -132,7 +132,7 @@ export class TermDialog {
       const values = [
         term,
         ...(groupName ? [cell[groupName] || "(none)"] : []),
-        formatNumber(cell.count),
+        formatNumber(cell.count) + (cell.withheld_count ? ` (${formatNumber(cell.withheld_count)} withheld)` : ""),
         formatNumber(cell.unique_count),
       ];
       return createElement("tr", {}, ...values.map((value) => createElement("td", {}, value)));

@@ -99,7 +99,7 @@ function describeSources(record) {
       partly_exported: statistics.rowCounts.has(source) || undefined,
       row_count: statistics.rowCounts.get(source),
     }));
-  const missing = leftOut.filter(({ source }) => isSelected(source));
+  const missing = leftOut.filter(({ source, reason }) => isSelected(source) && reason !== "excluded");
   const incompleteReasons = [...new Set(missing.map(({ reason }) => reason))].sort().map((reason) => {
     const names = missing.filter((entry) => entry.reason === reason).map(({ source }) => source);
     return `sources left out as ${reason}: ${names.join(", ")}`;

@@ -173,7 +173,9 @@ export class Check {
     const searchedNames = selectedNames.filter((name) => statuses.get(name) === true);
     const needsSecondWalk = (/** @type {Api.SourceInfo} */ { name, type }) =>
       searchedNames.includes(name) && (type === "native" || type === "rest");
-    const unreadNames = selectedNames.filter((name) => ![true, "no_such_field"].includes(statuses.get(name) ?? ""));
+    const unreadNames = selectedNames.filter(
+      (name) => ![true, "no_such_field", "excluded"].includes(statuses.get(name) ?? ""),
+    );
     return {
       startTime: new Date().toISOString(),
       rowCount: 0,

@@ -146,6 +146,13 @@ func (e *Engine) ListStaleSources() []string { return e.directory.ListStaleNames
 
 // Search returns one page. The caller releases it.
 func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchRequest) (*Page, error) {
+	ctx, planning, err := e.limiter.BeginPlanning(ctx, len(e.sources))
+	if errors.Is(err, limiter.ErrOverloaded) {
+		return nil, newOverloadedProblem()
+	} else if err != nil {
+		return nil, err
+	}
+	defer planning.End()
 	current, err := e.openWalk(caller, request)
 	if err != nil {
 		return nil, err

@@ -23,7 +23,8 @@ type account struct {
 
 type waiter struct {
 	lease Lease
-	// done is closed when the waiter leaves the queue.
+	// done is closed once the waiter is admitted or refused. It then needs the mutex no more, for which it would wait with its plan and
+	// outside the queue's bound.
 	done       chan struct{}
 	entry      *fairqueue.Entry[*waiter]
 	isAdmitted bool
@@ -59,7 +60,7 @@ func (c *class) enqueue(pending *waiter) {
 	c.queued += pending.lease.granted
 	owner.queued += pending.lease.granted
 	for c.queued > 2*c.capacity || c.waiters.Len() > c.maxWaiterCount {
-		c.dequeue(c.selectWaiterToRefuse())
+		c.refuse(c.selectWaiterToRefuse())
 	}
 }
 
@@ -82,11 +83,20 @@ func (c *class) selectWaiterToRefuse() (selected *waiter) {
 	return selected
 }
 
-// dequeue removes pending if it is still queued, and wakes it.
-func (c *class) dequeue(pending *waiter) {
-	if pending.entry.Remove() {
+// dequeue removes pending, and reports whether it was still queued.
+func (c *class) dequeue(pending *waiter) bool {
+	wasQueued := pending.entry.Remove()
+	if wasQueued {
 		c.queued -= pending.lease.granted
 		pending.lease.account.queued -= pending.lease.granted
+	}
+	return wasQueued
+}
+
+// refuse wakes pending without a lease if it is still queued.
+func (c *class) refuse(pending *waiter) {
+	if c.dequeue(pending) {
+		c.releaseAccount(pending.lease.account)
 		close(pending.done)
 	}
 }
@@ -115,4 +125,5 @@ func (c *class) admit(pending *waiter) {
 	pending.isAdmitted = true
 	c.dequeue(pending)
 	c.grant(&pending.lease)
+	close(pending.done)
 }

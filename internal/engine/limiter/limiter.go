@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 )
@@ -69,6 +70,7 @@ const (
 type Limiter struct {
 	memoryLimit, maxBulkCapacity int64
 	metrics                      metrics
+	planningBytes                *semaphore.Weighted
 
 	mutex               sync.Mutex
 	capacity, hardLimit int64
@@ -79,6 +81,7 @@ type Limiter struct {
 // New returns the limiter of a process that may use memoryLimit bytes.
 func New(memoryLimit int64, registerer prometheus.Registerer) *Limiter {
 	limiter := &Limiter{memoryLimit: memoryLimit}
+	limiter.planningBytes = semaphore.NewWeighted(limiter.getShare(planningPercent))
 	limiter.maxBulkCapacity = min(limiter.getShare(bulkPercent), int64(runtime.GOMAXPROCS(0))*bulkBytesPerCore)
 	for pageClass := range classCount {
 		limiter.classes[pageClass] = class{maxWaiterCount: int(limiter.getShare(queuePercent) / PageOverheadBytes), accounts: map[string]*account{}}
@@ -172,12 +175,14 @@ func (l *Limiter) Admit(ctx context.Context, accountID string, pageClass Class, 
 	if queue.queued == 0 && l.canAdmit(&pending.lease) {
 		queue.grant(&pending.lease)
 		l.mutex.Unlock()
+		endPlanning(ctx)
 		return &pending.lease, nil
 	}
 	pending.done = make(chan struct{})
 	queue.enqueue(pending)
 	l.admitWaiters()
 	l.mutex.Unlock()
+	endPlanning(ctx)
 	return l.waitForAdmission(ctx, pending)
 }
 
@@ -188,23 +193,27 @@ func (l *Limiter) waitForAdmission(ctx context.Context, pending *waiter) (*Lease
 	select {
 	case <-pending.done:
 	case <-timer.C:
+		l.withdraw(pending)
 	case <-ctx.Done():
+		l.withdraw(pending)
 	}
 	profile.GetPage(ctx).AddQueueTime(time.Since(startTime))
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if pending.isAdmitted {
 		return &pending.lease, nil
 	}
-	queue := &l.classes[pending.lease.class]
-	queue.dequeue(pending)
-	queue.releaseAccount(pending.lease.account)
-	l.admitWaiters()
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	l.metrics.refusals[pending.lease.class].Inc()
 	return nil, ErrOverloaded
+}
+
+// withdraw refuses pending if it is still queued.
+func (l *Limiter) withdraw(pending *waiter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.classes[pending.lease.class].refuse(pending)
+	l.admitWaiters()
 }
 
 // admitWaiters admits queued pages while there is space. Cheap pages go first, except that each other class always

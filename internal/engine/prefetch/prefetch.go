@@ -18,9 +18,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// waitingSourceBytes is the memory of one source's plan, two states and worker in a page that is not admitted yet.
-const waitingSourceBytes = 2 << 10
-
 // exportLinger is how long the demand of an export waits for those of the site's other sources, unless the merge needs it.
 const exportLinger = 10 * time.Millisecond
 
@@ -169,7 +166,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	accountID := limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames)
 	if len(unmeasured) > 0 {
 		// Without a lease, a node that has just started would let any number of pages wait.
-		waitingLease, err := p.options.Limiter.Admit(p.ctx, accountID, limiter.Cheap, limiter.PageOverheadBytes+int64(p.options.SourceCount)*waitingSourceBytes)
+		waitingLease, err := p.options.Limiter.Admit(p.ctx, accountID, limiter.Cheap, limiter.PageOverheadBytes+int64(p.options.SourceCount)*limiter.SourceOverheadBytes)
 		if err != nil {
 			return nil, err
 		}

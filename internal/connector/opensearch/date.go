@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -47,6 +48,21 @@ type dateField struct {
 	hasMilliseconds, hasNanoseconds bool
 	// Each of these is true if it holds for some index.
 	lacksIndex, lacksDocValues, hasOtherNestedPath, ignoresMalformed bool
+	// missingMilliseconds is the sort value of a document without a time, unless all indexes have date_nanos.
+	missingMilliseconds int64
+}
+
+// getMissingMilliseconds returns a sort value that precedes the dates of a field with formats. OpenSearch writes sort values in the first
+// of them, and never answers if that fails. The basic formats have four digits for the year, and those of weeks no sign.
+func getMissingMilliseconds(formats string) int64 {
+	switch first, _, _ := strings.Cut(strings.ToLower(formats), "||"); {
+	case !strings.Contains(first, "basic"):
+		return math.MinInt64
+	case strings.Contains(first, "week"):
+		return time.Date(0, time.January, 3, 0, 0, 0, 0, time.UTC).UnixMilli()
+	default:
+		return time.Date(-9999, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	}
 }
 
 // describeDate returns nil if no index maps path, or one maps it as another type.
@@ -59,8 +75,9 @@ func describeDate(indexes []indexDescription, path string) (date *dateField) {
 		case found.Type != "date" && found.Type != "date_nanos":
 			return nil
 		case date == nil:
-			date = &dateField{path: path, nestedPath: nestedPath}
+			date = &dateField{path: path, nestedPath: nestedPath, missingMilliseconds: math.MinInt64}
 		}
+		date.missingMilliseconds = max(date.missingMilliseconds, getMissingMilliseconds(found.Format))
 		date.hasMilliseconds = date.hasMilliseconds || found.Type == "date"
 		date.hasNanoseconds = date.hasNanoseconds || found.Type == "date_nanos"
 		date.lacksIndex = date.lacksIndex || isFalse(found.Index)
@@ -157,19 +174,17 @@ func (d *dateField) buildClause(predicate *query.Predicate) object {
 
 // buildSort orders by the earliest time, with documents without one as the oldest. It names the unit, since the cluster
 // would compare the milliseconds of one index with the nanoseconds of another.
+//
+// The value of "missing" is a number. With "_last", the cluster writes the worst sort value so far in the field's format, and skips
+// each later shard that has no better date than that text, or no date at all.
 func (d *dateField) buildSort(direction string, after *keyset.Key) []object {
-	sort := object{"order": direction, "mode": "min", "missing": "_first", "numeric_type": "date", "unmapped_type": "date"}
-	if direction == "desc" {
-		sort["missing"] = "_last"
-	}
+	sort := object{"order": direction, "mode": "min", "missing": d.missingMilliseconds, "numeric_type": "date", "unmapped_type": "date"}
 	if d.nestedPath != "" {
 		sort["nested"] = object{"path": d.nestedPath}
 	}
 	switch {
 	case d.isMixed():
 		// A sort by nanoseconds would fail on a date before 1970 or after 2262.
-		// With "_last", one shard's lowest value is parsed by the next as its own type, which fails on such a date too.
-		sort["missing"] = int64(math.MinInt64)
 		script := object{"source": subMillisecondScript, "params": object{"path": d.path}}
 		return []object{{d.path: sort}, {"_script": object{"type": "number", "order": direction, "script": script}}}
 	case d.hasNanoseconds:
@@ -200,6 +215,8 @@ func (d *dateField) parseSortValues(values []json.RawMessage) (int64, error) {
 		return missingNanosKey, nil
 	case !d.isMixed() && len(values) == 2 && value == 0:
 		return epochNanosKey, nil
+	case value == d.missingMilliseconds:
+		return math.MinInt64, nil
 	case !d.isMixed() || value < 0:
 		return value, nil
 	case value >= maxNanosMilliseconds:
@@ -226,6 +243,10 @@ func (d *dateField) formatSortValues(key int64) ([]any, error) {
 		return []any{0, 0}, nil
 	case hasTieBreaker:
 		return []any{key, key}, nil
+	case key == math.MinInt64 && d.isMixed():
+		return []any{d.missingMilliseconds, 0}, nil
+	case key == math.MinInt64:
+		return []any{d.missingMilliseconds}, nil
 	case !d.isMixed():
 		return []any{key}, nil
 	case key < 0:

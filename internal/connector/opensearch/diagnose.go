@@ -42,12 +42,13 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 		case m.mayBeMappedLate[member.path]:
 			warn("a search on field %q reads every document that lacks %q, because an index sets \"dynamic\"", member.name, member.path)
 		case m.mayBeUnindexed(member.path, member.fieldType):
-			count, err := c.countDocuments(ctx, m, appendMissingClause(nil, member.path, member.path, true)[0])
+			indexedPath := m.fieldByPath[member.path].getIndexedPath(member.path, member.fieldType)
+			count, err := c.countDocuments(ctx, m, appendMissingClause(nil, member.path, indexedPath, true)[0])
 			if err != nil {
 				return append(findings, source.Finding{IsFault: true, Message: err.Error()})
 			}
 			if count > int64(c.capabilities.MaxPageSize) {
-				warn("a search on field %q reads the %d documents that lack %q, because its ignore_above may have been lower", member.name, count, member.path)
+				warn("a search on field %q reads the %d documents that lack %q, because it may be newer or have had a lower ignore_above", member.name, count, indexedPath)
 			}
 		}
 	}

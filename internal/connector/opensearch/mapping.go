@@ -28,7 +28,7 @@ const (
 
 	mappingParameters = "expand_wildcards=all&filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid," +
 		"*.settings.index.mapping.ignore_above,*.settings.index.mapping.ignore_malformed,*.settings.index.mode,*.settings.index.max_result_window," +
-		"*.settings.index.number_of_shards,*.aliases.*.search_routing," + unreadableFilterPaths
+		"*.settings.index.number_of_shards,*.aliases.*.search_routing," + pipelineFilterPaths + "," + unreadableFilterPaths
 
 	// logsIgnoreAbove is the default of index.mapping.ignore_above in Elasticsearch's index mode logsdb.
 	logsIgnoreAbove = 8191
@@ -38,7 +38,9 @@ const (
 type property struct {
 	Type            string          `json:"type"`
 	Analyzer        string          `json:"analyzer"`
-	IndexOptions    string          `json:"index_options"`
+	Format          string          `json:"format"`
+	IndexOptions    any             `json:"index_options"`
+	Script          json.RawMessage `json:"script"`
 	Normalizer      string          `json:"normalizer"`
 	IgnoreAbove     *int            `json:"ignore_above"`
 	Index           *bool           `json:"index"`
@@ -78,6 +80,12 @@ type indexDescription struct {
 			Blocks struct {
 				IsReadBlocked bool `json:"read,string"`
 			} `json:"blocks"`
+			Search struct {
+				DefaultPipeline string `json:"default_pipeline"`
+			} `json:"search"`
+			Version struct {
+				Created int64 `json:"created,string"`
+			} `json:"version"`
 			// IsClosed is a setting that the cluster adds when it closes an index, and removes when it opens it.
 			IsClosed        bool   `json:"verified_before_close,string"`
 			ShardCount      int    `json:"number_of_shards,string"`
@@ -118,8 +126,9 @@ type mapping struct {
 	// pathsWithoutPositions lists the paths that some index cannot search for a phrase.
 	pathsWithoutPositions []string
 	// isUnchanged is the result of verifyUnchangedMappings. It is false in a result of getMapping.
-	isUnchanged bool
-	unreadable  unreadableIndexes
+	isUnchanged     bool
+	mayHavePipeline bool
+	unreadable      unreadableIndexes
 	// indexNames lists the readable indexes that had a mapping.
 	indexNames  []string
 	uuidByIndex map[string]string
@@ -201,6 +210,7 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 		constants: map[[2]string]json.RawMessage{}, sortPath: c.options.IDField, compareIDs: strings.Compare, loadTime: time.Now(),
 	}
 	m.unreadable = unreadable
+	m.mayHavePipeline = c.mayHavePipeline(indexes)
 	m.mayBeMappedLate = map[string]bool{}
 	m.nullValues = map[[2]string]json.RawMessage{}
 	m.indexNames = slices.DeleteFunc(slices.Sorted(maps.Keys(indexByName)), func(name string) bool { return indexByName[name].isEmpty() })
@@ -236,7 +246,7 @@ func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapp
 				}
 			}
 		}
-		if date := m.getDate(member); member.name == "id" || (date != nil && date.hasDocValues()) {
+		if !m.needsSource(member) {
 			continue
 		}
 		for _, index := range indexes {

@@ -206,6 +206,9 @@ func (c *connector) searchRows(
 		suppliesSortKey: request.UsesContract && request.Order != source.OrderSource, check: *check,
 	}
 	err = reader.readPage(ctx, request, clause)
+	if err == nil && reader.isFirstReply {
+		err = reader.page.CheckMatchCount(reader.totalHits.Value)
+	}
 	// The count of requireIDs follows the inline check.
 	check.isPassed = reader.check.isPassed && !reader.hasExtremeID
 	if err == nil && reader.hasExtremeID {
@@ -259,13 +262,22 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 
 func (c *connector) countDocuments(ctx context.Context, m *mapping, clause object) (int64, error) {
 	var reply struct {
-		Count  int64        `json:"count"`
-		Shards *shardCounts `json:"_shards"`
+		Count       int64 `json:"count"`
+		Hits        struct{ Total struct{ Value int64 } }
+		HasTimedOut bool         `json:"timed_out"`
+		Shards      *shardCounts `json:"_shards"`
 	}
-	if err := c.fetchDocument(ctx, c.getSearchURL(m, "_count", indexParameters), &reply, object{"query": clause}); err != nil {
+	address, body := c.getSearchURL(m, "_count", indexParameters), object{"query": clause}
+	if m.mayHavePipeline { // _count has no way to disable it.
+		address, body = c.getSearchURL(m, "_search", searchParameters), m.disablePipeline(object{"query": clause, "size": 0, "track_total_hits": true})
+	}
+	if err := c.fetchDocument(ctx, address, &reply, body); err != nil {
 		return 0, err
 	}
-	return reply.Count, c.checkShards(m, reply.Shards)
+	if reply.HasTimedOut {
+		return 0, errSearchTimeout
+	}
+	return max(reply.Count, reply.Hits.Total.Value), c.checkShards(m, reply.Shards)
 }
 
 func (c *connector) getIndexURL(endpoint, parameters string) *url.URL {

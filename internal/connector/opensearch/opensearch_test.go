@@ -59,15 +59,15 @@ func TestReply(t *testing.T) {
 
 func TestFaultyReplies(t *testing.T) {
 	for reply, expected := range map[string]api.SourceCode{
-		`{` + oneHit + `, "_shards": {"total": 2, "successful": 1, "failed": 1}}`:      api.SourceUnreachable,
-		`{` + oneHit + `, "_shards": {"total": 2, "successful": 1, "failed": 0}}`:      api.SourceUnreachable,
-		`{` + completeShards + `, "_clusters": {"total": 2, "successful": 1}}`:         api.SourceUnreachable,
-		`{` + strings.Replace(completeShards, "false", "true", 1) + `,` + oneHit + `}`: api.SourceTimeout,
-		`{` + completeShards + `,` + oneHit:                                            api.SourceInvalidResponse,
-		`{` + completeShards + `} {}`:                                                  api.SourceInvalidResponse,
-		`{` + completeShards + `, "hits": {"hits": [{"sort": [1.5]}]}}`:                api.SourceInvalidResponse,
-		`{` + completeShards + `, "hits": {"hits": [{"sort": [2]}, {"sort": [1]}]}}`:   api.SourceCursorLoop,
-		`{` + completeShards + `, "extra": "` + strings.Repeat("x", 34<<20) + `"}`:     api.SourceOverlongPage,
+		`{` + oneHit + `, "_shards": {"total": 2, "successful": 1, "failed": 1}}`:                   api.SourceUnreachable,
+		`{` + oneHit + `, "_shards": {"total": 2, "successful": 1, "failed": 0}}`:                   api.SourceUnreachable,
+		`{` + completeShards + `, "_clusters": {"total": 2, "successful": 1}}`:                      api.SourceUnreachable,
+		`{` + strings.Replace(completeShards, "false", "true", 1) + `,` + oneHit + `}`:              api.SourceTimeout,
+		`{` + completeShards + `,` + oneHit:                                                         api.SourceInvalidResponse,
+		`{` + completeShards + `} {}`:                                                               api.SourceInvalidResponse,
+		`{` + completeShards + `, "hits": {"hits": [{"sort": [1.5]}]}}`:                             api.SourceInvalidResponse,
+		`{` + completeShards + `, "hits": {"hits": [{"_source": {}, "sort": [2]}, {"sort": [1]}]}}`: api.SourceCursorLoop,
+		`{` + completeShards + `, "extra": "` + strings.Repeat("x", 34<<20) + `"}`:                  api.SourceOverlongPage,
 		`{}`:     api.SourceInvalidResponse,
 		`<html>`: api.SourceInvalidResponse,
 	} {

@@ -45,6 +45,9 @@ type queryBuilder struct {
 	rangeClauseCount int
 	// omitsUnindexedKeywords is true for a walk that began before token format 5.
 	omitsUnindexedKeywords bool
+	// trustsParents is true for an interleave that began before token format 7, whose turns count only the hits
+	// of a query that finds the documents older than a multi-field by its parent.
+	trustsParents bool
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
 }
@@ -72,6 +75,7 @@ func (c *connector) buildQuery(m *mapping, request source.PageRequest) object {
 		builder := c.newQueryBuilder(m, request.Filter, request.NeedsFormat1Rows())
 		builder.fragmentClauseCount = maxFragmentClauses - fragmentClauseBudget
 		builder.omitsUnindexedKeywords = request.KeyRules != source.KeyRulesCurrent
+		builder.trustsParents = request.RuleRevision != source.RuleRevisionCurrent && request.Order == source.OrderSource
 		return builder.buildWithUnindexed(request.Filter)
 	}
 	const maxClauseCount = 1024 // The default of indices.query.bool.max_clause_count.

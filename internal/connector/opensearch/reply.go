@@ -30,7 +30,9 @@ const (
 
 var (
 	errMalformedReply   = source.Errorf(api.SourceInvalidResponse, "the reply is not the expected JSON")
+	errSearchTimeout    = source.Errorf(api.SourceTimeout, "the search timed out in the cluster")
 	errMissingID        = source.Errorf(api.SourceInvalidResponse, "a document lacks id_field, or its value is not indexed")
+	errMissingSource    = source.Errorf(api.SourceInvalidResponse, "the values of a document are not in _source, because its index does not store that")
 	errOverlongDocument = source.Errorf(api.SourceOverlongPage, "a document exceeds max_row_bytes by more than 32 MiB; see source_filtering")
 )
 
@@ -123,6 +125,11 @@ type hitReader struct {
 	lastKey           *keyset.Key
 	remainingHitCount int
 	maxHitBytes       int64
+	// isFirstReply is true if the last search had no search_after. totalHits belongs to its response.
+	isFirstReply bool
+	totalHits    struct {
+		Value int64 `json:"value"`
+	}
 }
 
 func (r *hitReader) readReply(body io.Reader) error {
@@ -148,7 +155,7 @@ func (r *hitReader) readResponse() error {
 		hasTimedOut bool
 		clusters    shardCounts
 	)
-	r.shards = nil
+	r.shards, r.totalHits.Value = nil, 0
 	targets := map[string]any{"timed_out": &hasTimedOut, "_shards": &r.shards, "_clusters": &clusters}
 	if r.check.isInline {
 		targets["status"], targets["error"] = &status, &failure
@@ -165,7 +172,7 @@ func (r *hitReader) readResponse() error {
 	case failure != nil:
 		return r.connector.classifyResponseError(status, failure)
 	case hasTimedOut:
-		return source.Errorf(api.SourceTimeout, "the search timed out in the cluster")
+		return errSearchTimeout
 	case clusters.Successful < clusters.Total:
 		return source.Errorf(api.SourceUnreachable, "only %d of %d clusters answered", clusters.Successful, clusters.Total)
 	case err != nil: // The hits before the error count, so they must not be partial results.
@@ -230,10 +237,14 @@ func (r *hitReader) readObject(readMember func(name string) error) error {
 }
 
 func (r *hitReader) readHits(name string) error {
-	if name != "hits" {
+	switch name {
+	case "hits":
+		return r.readContainer('[', ']', r.readHit)
+	case "total":
+		return r.decodeValue(&r.totalHits)
+	default:
 		return r.decodeValue(nil)
 	}
-	return r.readContainer('[', ']', r.readHit)
 }
 
 func (r *hitReader) readHit() error {
@@ -279,6 +290,9 @@ func (r *hitReader) readHit() error {
 // buildRow sets row. maxRowBytes is that of store.RowBuilder.
 func (r *hitReader) buildRow(id string, current *hit, maxRowBytes int) error {
 	for _, member := range r.members {
+		if current.Source == nil && r.mapping.needsSource(member) {
+			return errMissingSource
+		}
 		r.addMember(member, current)
 	}
 	r.builder.MaxRowBytes = maxRowBytes

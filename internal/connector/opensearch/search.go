@@ -31,7 +31,11 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 	// A document without an id comes first, so that it fails the walk instead of being skipped.
 	sort := []object{{m.sortPath: object{"order": direction, "mode": "min", "missing": "_first", "unmapped_type": m.getIDType()}}}
 	var searchAfter []any
-	tracksTotalHits := false
+	// The count of a search that resumes includes the hits before after, and so says nothing about the reply.
+	var tracksTotalHits any = false
+	if after == nil {
+		tracksTotalHits = keyset.CountRequestedRows(request)
+	}
 	if request.Order != source.OrderSource {
 		path := c.findPath(keyset.TimeField)
 		date := m.dateByPath[path]
@@ -40,7 +44,9 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 		}
 		// Unless it counts the hits, OpenSearch skips documents by the index of the sort field. That of a nested field holds the nested
 		// documents and not their parents, so the cluster would omit hits or fail.
-		tracksTotalHits = date.nestedPath != ""
+		if date.nestedPath != "" {
+			tracksTotalHits = true
+		}
 		sort = append(date.buildSort(direction, after), sort...)
 		if after != nil {
 			var err error
@@ -58,7 +64,7 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 	if after != nil {
 		body["search_after"] = append(searchAfter, m.formatID(after.ID))
 	}
-	return body, nil
+	return m.disablePipeline(body), nil
 }
 
 func newUnsortableError(path string) *source.Error {

@@ -38,6 +38,9 @@ func TestServer(t *testing.T) {
 	t.Run("InlineCheck", f.testInlineCheck)
 	t.Run("UnreadableIndexes", f.testUnreadableIndexes)
 	t.Run("ChangedReadability", f.testChangedReadability)
+	t.Run("DateFormats", f.testDateFormats)
+	t.Run("DefaultPipeline", f.testDefaultPipeline)
+	t.Run("LateMultiFields", f.testLateMultiFields)
 	t.Run("Failures", f.testFailures)
 }
 

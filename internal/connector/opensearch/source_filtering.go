@@ -52,7 +52,7 @@ func (r *hitReader) searchRemainingHits(ctx context.Context, request source.Page
 	if err != nil {
 		return err
 	}
-	body["size"] = r.remainingHitCount
+	body["size"], r.isFirstReply = r.remainingHitCount, r.lastKey == nil
 	r.connector.addProjection(body, r.mapping, request, r.filtering != filterNever)
 	ctx = r.connector.replySizes.selectEncoding(ctx, r.remainingHitCount)
 	defer r.recordHitSize()

@@ -31,7 +31,7 @@ func TestFaultyReplyWithAFractionIsNotResumed(t *testing.T) {
 			case strings.Contains(string(body), "search_after"):
 				_, _ = fmt.Fprintf(writer, `{%s, "hits": {"hits": []}}`, complete)
 			default:
-				_, _ = fmt.Fprintf(writer, `{%s, "hits": {"hits": [{"sort": [1]}, {"sort": [2]}, {"sort": [3], "_source": {"total": 1.5}}]}}`, test.header)
+				_, _ = fmt.Fprintf(writer, `{%s, "hits": {"hits": [{"sort": [1], "_source": {}}, {"sort": [2], "_source": {}}, {"sort": [3], "_source": {"total": 1.5}}]}}`, test.header)
 			}
 		}))
 		t.Cleanup(server.Close)

@@ -39,9 +39,15 @@ func (d indexDescription) explainAbsence(fieldPath string) string {
 	}
 }
 
-// isComputed is true if the values of fieldPath come from a script or from the mapping.
+// needsSource reports whether a hit without _source would lack the values of selected.
+func (m *mapping) needsSource(selected member) bool {
+	return selected.name != "id" && !m.computedPaths[selected.path] && !m.getDate(selected).hasDocValues()
+}
+
+// isComputed is true if the values of fieldPath come from a script or from the mapping. The cluster is asked for those of a date
+// in any case, so one that a script fills at index time remains a date that can sort.
 func (d indexDescription) isComputed(fieldPath string) bool {
-	if found, _ := d.findProperty(fieldPath); found.Type == "constant_keyword" {
+	if found, _ := d.findProperty(fieldPath); found.Type == "constant_keyword" || found.Script != nil && found.Type != "date" {
 		return true
 	}
 	for _, scripted := range []map[string]json.RawMessage{d.Mappings.Derived, d.Mappings.Runtime} {

@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -56,26 +57,34 @@ func (b *queryBuilder) buildWithUnindexed(filter query.Filter) object {
 func (b *queryBuilder) appendUnindexedClause(clauses []object, name string) []object {
 	declared, _ := b.connector.capabilities.Schema.Find(name)
 	path := b.connector.findPath(name)
-	mayBeUnindexed := b.mapping.mayBeMappedLate[path] || !b.omitsUnindexedKeywords && b.mapping.mayBeUnindexed(path, declared.Type)
-	switch field := b.mapping.fieldByPath[path]; {
-	case !b.mapping.isSearchable(path, declared.Type):
+	if !b.mapping.isSearchable(path, declared.Type) {
 		return clauses
-	case declared.Type == query.Keyword:
-		if b.searchesKeywordWords[field.textPath] {
-			clauses = appendMissingClause(clauses, path, field.textPath, mayBeUnindexed)
-		}
-		return appendMissingClause(clauses, path, field.keywordPath, mayBeUnindexed)
-	case declared.Type == query.Text:
-		return appendMissingClause(clauses, path, field.textPath, mayBeUnindexed)
-	default:
-		return appendMissingClause(clauses, path, path, mayBeUnindexed)
 	}
+	field := b.mapping.fieldByPath[path]
+	keepsEarlierHits := b.omitsUnindexedKeywords || b.trustsParents && !field.isDeclaredKeyword(declared.Type)
+	mayBeUnindexed := b.mapping.mayBeMappedLate[path] || !keepsEarlierHits && b.mapping.mayBeUnindexed(path, declared.Type)
+	if declared.Type == query.Keyword && b.searchesKeywordWords[field.textPath] {
+		clauses = appendMissingClause(clauses, path, field.textPath, mayBeUnindexed)
+	}
+	return appendMissingClause(clauses, path, field.getIndexedPath(path, declared.Type), mayBeUnindexed)
 }
 
-// mayBeUnindexed reports whether a document can hold path although an exists query does not find it. A keyword may have had a lower
-// ignore_above, unless the mappings never changed.
+// mayBeUnindexed reports whether a document can hold path although an exists query does not find it. Unless the mappings never changed,
+// a keyword may have had a lower ignore_above, and the multi-field that is searched may be newer than the document. Of the types
+// of its parent, only indexed text keeps every value.
 func (m *mapping) mayBeUnindexed(path string, fieldType query.FieldType) bool {
-	return m.mayBeMappedLate[path] || fieldType == query.Keyword && m.fieldByPath[path].typeName == "keyword" && !m.isUnchanged
+	field := m.fieldByPath[path]
+	hasLossyParent := field.getIndexedPath(path, fieldType) != path && (field.typeName != "text" || !field.isSearchable)
+	return m.mayBeMappedLate[path] || (field.isDeclaredKeyword(fieldType) || hasLossyParent) && !m.isUnchanged
+}
+
+func (f indexedField) isDeclaredKeyword(fieldType query.FieldType) bool {
+	return fieldType == query.Keyword && f.typeName == "keyword"
+}
+
+// getIndexedPath returns path, or the multi-field on which a search of it as fieldType runs.
+func (f indexedField) getIndexedPath(path string, fieldType query.FieldType) string {
+	return cmp.Or(map[query.FieldType]string{query.Keyword: f.keywordPath, query.Text: f.textPath}[fieldType], path)
 }
 
 // appendMissingClause appends a clause for the documents that may hold path, and have no value in indexedPath.

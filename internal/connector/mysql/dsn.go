@@ -26,9 +26,11 @@ type server struct {
 	host, hostPort string
 	// tls is nil for a connection in plain text.
 	tls *tls.Config
+	// mustBeWritable is true of a host after the first, unless the dsn accepts replicas.
+	mustBeWritable bool
 }
 
-var parameterNames = []string{"sslmode", "sslrootcert", "sslcert", "sslkey"}
+var parameterNames = []string{"sslmode", "sslrootcert", "sslcert", "sslkey", "target_session_attrs"}
 
 // hostListPattern splits a URL into what precedes its hosts, the hosts, and what follows them.
 var hostListPattern = regexp.MustCompile(`^(\w+://[^/?#]*@)([^/?#@]*)(.*)$`)
@@ -56,12 +58,17 @@ func parseDSN(dsn string, settings *config.Source) (*address, error) {
 			return nil, errors.New("expected only the parameters " + strings.Join(parameterNames, ", "))
 		}
 	}
+	acceptsReplicas := parameters.Has("target_session_attrs")
+	if acceptsReplicas && parameters.Get("target_session_attrs") != "any" {
+		return nil, errors.New("expected target_session_attrs to be any")
+	}
 	for entry := range strings.SplitSeq(parts[2], ",") {
 		hostURL, err := url.Parse("mysql://" + entry)
 		if err != nil || hostURL.Hostname() == "" {
 			return nil, malformedErr
 		}
 		listed := server{host: hostURL.Hostname(), hostPort: net.JoinHostPort(hostURL.Hostname(), cmp.Or(hostURL.Port(), "3306"))}
+		listed.mustBeWritable = len(result.servers) > 0 && !acceptsReplicas
 		if listed.tls, err = buildTLSConfig(listed.host, parameters, settings); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package mysql
 
 import (
 	"context"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/common/keyset"
@@ -22,8 +23,8 @@ type rowReader struct {
 	row     source.Row
 	// windowEnd is nil if the stream ends inside the window, or the query has none.
 	windowEnd *keyset.Key
-	// previous has the weight of the last id in its collation, or nothing, as its ID.
-	previous *keyset.Key
+	// previous is the id of the last row, or nil unless that is text.
+	previous *weightedID
 	// err is the first fault of a row. It counts only if the table has not changed.
 	err error
 }
@@ -84,15 +85,12 @@ func (r *rowReader) readRow(values [][]byte) error {
 		return errNullID
 	}
 	key := keyset.Key{ID: string(values[0]), Time: parseTimeKey(values[1])}
+	idOrder := keyset.IDUnordered
 	if values[2] != nil {
-		// The next page would skip the second of two such ids.
-		weighted := keyset.Key{ID: string(values[2]), Time: key.Time}
-		if r.previous != nil && *r.previous == weighted {
-			return source.Errorf(api.SourceCursorLoop, "two ids are equal in the collation of id_column; the id must be unique")
-		}
-		r.previous = &weighted
+		current := &weightedID{text: key.ID, weight: slices.Clone(values[2])}
+		idOrder, r.previous = current.compare(r.previous), current
 	}
-	cursor, err := r.page.Advance(key)
+	cursor, err := r.page.AdvanceWithOrder(key, idOrder)
 	if cursor == nil {
 		return err
 	}

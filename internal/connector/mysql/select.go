@@ -92,11 +92,11 @@ func (q *pageQuery) formatRange() (string, error) {
 func (q *pageQuery) formatOrder() string {
 	switch q.request.Order {
 	case source.OrderOldest:
-		return q.timeValue + ", " + q.id.quoteName()
+		return q.timeValue + ", " + q.formatIDSortKey()
 	case source.OrderNewest:
-		return q.timeValue + " DESC, " + q.id.quoteName() + " DESC"
+		return q.timeValue + " DESC, " + q.formatIDSortKey() + " DESC"
 	default:
-		return q.id.quoteName()
+		return q.formatIDSortKey()
 	}
 }
 

@@ -48,7 +48,8 @@ func TestMariaDB(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"Conformance": f.testConformance, "Lenient": f.testLenient, "Markup": f.testMarkup, "IDs": f.testIDs,
 		"SortKeys": f.testSortKeys, "Values": f.testValues, "Failures": f.testFailures, "TableChange": f.testTableChange,
-		"HardTexts": f.testHardTexts, "SilentHost": f.testSilentHost,
+		"HardTexts": f.testHardTexts, "SilentHost": f.testSilentHost, "TruncatedSorts": f.testTruncatedSorts,
+		"DisorderIsRefused": f.testDisorderIsRefused, "Collations": f.testCollations, "RecursiveView": f.testRecursiveView,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

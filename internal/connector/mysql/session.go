@@ -25,18 +25,20 @@ import (
 )
 
 // configureSession overrides each setting of the server that would change the text of a value, the meaning of a
-// statement or the number of its rows. Only MariaDB runs the comment with M, and only MySQL that with a version.
+// statement, or the number or the order of its rows. Only MariaDB runs the comment with M, and only MySQL that with a version.
 const configureSession = `SET NAMES utf8mb4; SET time_zone = '+00:00', sql_mode = 'ALLOW_INVALID_DATES', autocommit = 1,
-sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_auto_is_null = 0
-/*M! , default_regex_flags = '', max_statement_time = %.3f */ /*!80000 , max_execution_time = %d */;
+sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_auto_is_null = 0,
+max_sort_length = %d, sort_buffer_size = CAST(GREATEST(@@sort_buffer_size, %d) AS UNSIGNED)
+/*M! , default_regex_flags = '', max_recursive_iterations = 4294967295, max_statement_time = %.3f */
+/*!80000 , cte_max_recursion_depth = 4294967295, max_execution_time = %d */;
 SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT VERSION()`
 
 // session is a connection, with the table as it last described it.
 type session struct {
-	connection driver.Conn
-	connector  *connector
-	isMariaDB  bool
-	table      *table
+	connection                driver.Conn
+	connector                 *connector
+	isMariaDB, mustBeWritable bool
+	table                     *table
 	// monitor is that of the running statement, or nil.
 	monitor atomic.Pointer[source.Monitor]
 }
@@ -58,12 +60,16 @@ func (s monitoredSocket) Read(buffer []byte) (int, error) {
 // openSession logs in at the first host that accepts. As with PostgreSQL, rejected credentials end the search.
 func (c *connector) openSession(ctx context.Context) (*session, error) {
 	return connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (s *session, err error) {
+		var replicaErr error
 		for _, listed := range c.address.servers {
 			if s, err = c.logIn(ctx, listed, hostTimeout, dial); err == nil || source.IsAuthenticationFailure(err) {
-				break
+				return s, err
+			}
+			if errors.Is(err, errReadOnlyHost) {
+				replicaErr = err
 			}
 		}
-		return s, err
+		return s, cmp.Or(replicaErr, err)
 	})
 }
 
@@ -74,7 +80,7 @@ func (c *connector) logIn(ctx context.Context, target server, timeout time.Durat
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	s, settings := &session{connector: c}, mysqldriver.NewConfig()
+	s, settings := &session{connector: c, mustBeWritable: target.mustBeWritable}, mysqldriver.NewConfig()
 	settings.Net, settings.Addr, settings.DBName = "tcp", target.hostPort, c.address.database
 	settings.User, settings.Passwd, settings.TLS = c.address.user, c.address.password, target.tls
 	settings.MultiStatements, settings.Logger = true, &mysqldriver.NopLogger{}
@@ -94,7 +100,7 @@ func (c *connector) logIn(ctx context.Context, target server, timeout time.Durat
 		s.isMariaDB = strings.Contains(string(values[0]), "MariaDB")
 		return nil
 	}
-	configuration := fmt.Sprintf(configureSession, c.timeout.Seconds(), c.timeout.Milliseconds())
+	configuration := fmt.Sprintf(configureSession, maxSortLength, minSortBufferBytes, c.timeout.Seconds(), c.timeout.Milliseconds())
 	if _, err := s.execute(ctx, configuration, readVersion); err != nil {
 		s.Close()
 		return nil, err
@@ -123,6 +129,9 @@ func (s *session) execute(ctx context.Context, statements string, readers ...row
 	recorder := profile.FromContext(ctx)
 	span := recorder.StartRequest()
 	defer span.End()
+	if s.mustBeWritable {
+		statements, readers = "SELECT @@global.read_only LIMIT 1; "+statements, append([]rowFunction{requireWritable}, readers...)
+	}
 	statements += "; SHOW FULL COLUMNS FROM " + quoteTableName(s.connector.options.Table)
 	rows, err := s.connection.(driver.QueryerContext).QueryContext(ctx, statements, nil)
 	if err != nil {
@@ -148,6 +157,17 @@ func (s *session) execute(ctx context.Context, statements string, readers ...row
 	}
 	s.table, err = s.connector.buildTable(columns, s.isMariaDB)
 	return true, err
+}
+
+var errReadOnlyHost = source.Errorf(api.SourceUnreachable, "a later host in dsn is read-only, so it is a replica that may lack rows; "+
+	"promote it, or set target_session_attrs=any in dsn to read it as it is")
+
+// requireWritable reads read_only. The state of the replication would need a privilege.
+func requireWritable(values [][]byte) error {
+	if value := string(values[0]); value != "0" && value != "OFF" {
+		return errReadOnlyHost
+	}
+	return nil
 }
 
 func readRows(rows driver.Rows, read rowFunction, addBytes func(int)) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -18,15 +19,19 @@ import (
 // column is a row of SHOW FULL COLUMNS.
 type column struct {
 	name, typeName, collation string
+	// declaredLength is the number after the name of the type, or 0.
+	declaredLength int
 	// isIndexed is true if an index starts with the column, or the primary key has it. A view never shows that.
 	isNullable, isIndexed bool
 }
 
-var typeNamePattern = regexp.MustCompile(`^\w*`)
+var typePattern = regexp.MustCompile(`^(\w*)(?:\((\d+)\))?`)
 
 func parseColumn(values [][]byte) column {
+	typeParts := typePattern.FindSubmatch(values[1])
+	declaredLength, _ := strconv.Atoi(string(typeParts[2])) // No number counts as 0.
 	return column{
-		name: string(values[0]), typeName: strings.ToLower(string(typeNamePattern.Find(values[1]))),
+		name: string(values[0]), typeName: strings.ToLower(string(typeParts[1])), declaredLength: declaredLength,
 		collation: string(values[2]), isNullable: string(values[3]) == "YES", isIndexed: len(values[4]) > 0,
 	}
 }
@@ -213,8 +218,12 @@ func (t *table) formatIDLiteral(id string) string {
 
 // getIDComparison returns the order of the ids, or nil if only the server knows it.
 func (t *table) getIDComparison() func(left, right string) int {
-	if t.id.isInteger() {
+	switch {
+	case t.id.isInteger():
 		return record.CompareIDs
+	case t.id.isBinary():
+		return strings.Compare
+	default:
+		return nil
 	}
-	return nil
 }

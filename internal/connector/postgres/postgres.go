@@ -48,6 +48,8 @@ type connector struct {
 	hosts   *connpool.Hosts
 	pool    *connpool.Pool[*connection]
 	indexes atomic.Pointer[indexSet]
+	// checksStandby is true if verifyStandby precedes the statements of every request.
+	checksStandby bool
 	// changeCount counts the statements that have found the table changed.
 	changeCount atomic.Int64
 	accountKey  string
@@ -72,6 +74,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	if err := configureProxy(connectionConfig, c.options.Proxy); err != nil {
 		return nil, settings.Errorf("", "%v", err)
+	}
+	if c.checksStandby = needsStandbyCheck(c.options.DSN, connectionConfig); c.checksStandby {
+		connectionConfig.ValidateConnect = validateStandby
 	}
 	c.hosts = &connpool.Hosts{Count: countHosts(connectionConfig), Dial: connectionConfig.DialFunc, SourceTimeout: environment.Timeout}
 	c.scope = fmt.Sprintf("the table %s of the database %s on %s", c.options.Table,

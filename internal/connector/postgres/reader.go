@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -27,14 +28,14 @@ type rowReader struct {
 
 func isTrue(value []byte) bool { return slices.Equal(value, []byte{1}) }
 
-// readRow reads the id, the time key, isMatchColumn, isLastColumn, and for each field its value and what of it is unreadable.
+// readRow reads the id, the time key, isMatchColumn, isLastColumn, the result of formatIDOrder, and for each field its value and what of it is unreadable.
 func (r *rowReader) readRow(values [][]byte) error {
-	id, timeKey, isMatch, isLast, fieldValues := values[0], values[1], isTrue(values[2]), isTrue(values[3]), values[4:]
+	id, timeKey, isMatch, isLast, fieldValues := values[0], values[1], isTrue(values[2]), isTrue(values[3]), values[5:]
 	if id == nil {
 		return source.Errorf(api.SourceInvalidResponse, "id_column is null in a row")
 	}
 	key := keyset.Key{ID: string(id), Time: parseTimeKey(timeKey)}
-	cursor, err := r.page.Advance(key)
+	cursor, err := r.page.AdvanceWithOrder(key, keyset.IDOrder(binary.BigEndian.Uint16(values[4])))
 	if isLast {
 		r.page.EndReply()
 	}

@@ -114,7 +114,7 @@ func (t *table) buildPageStatement(indexes *indexSet, request source.PageRequest
 	case request.Order != source.OrderSource:
 		q.ranges = t.listTimeRanges(s, q.timeValue, id, request.Order, after)
 	case after != nil:
-		q.ranges = []string{id + " > " + t.bindID(s, after.ID)}
+		q.ranges = []string{t.id.formatComparison(id, ">", t.bindID(s, after.ID))}
 	default:
 		q.ranges = []string{id + " IS NOT NULL"}
 	}
@@ -136,7 +136,10 @@ func (q *pageQuery) buildStatement(request source.PageRequest, rows, order strin
 	if request.Order != source.OrderSource && q.findField(keyset.TimeField).column.hasType("date") {
 		timeType = "date"
 	}
-	outputs := []string{q.formatIDOutput() + " AS id", q.timeValue + "::" + timeType + " AS time_key", isMatchColumn, isLastColumn}
+	outputs := []string{
+		q.formatIDOutput() + " AS id", q.timeValue + "::" + timeType + " AS time_key", isMatchColumn, isLastColumn,
+		q.formatIDOrder(order) + " AS id_order",
+	}
 	fields := q.selectFields(request)
 	for index, field := range fields {
 		outputs = append(outputs,
@@ -156,7 +159,7 @@ func (t *table) formatBoundedOutputs(fieldCount int) string {
 	for index := range lengths {
 		lengths[index] = fmt.Sprintf("coalesce(octet_length(value%d), 0)::int8", index)
 	}
-	outputs := []string{"id", "time_key", isMatchColumn, isLastColumn}
+	outputs := []string{"id", "time_key", isMatchColumn, isLastColumn, "id_order"}
 	for index, length := range lengths {
 		outputs = append(outputs, fmt.Sprintf("CASE WHEN CASE WHEN %s > %d THEN %s > %d END THEN '' ELSE value%d END, unreadable%[5]d",
 			length, t.maxRowBytes/fieldCount, strings.Join(lengths, " + "), t.maxRowBytes, index))
@@ -190,10 +193,21 @@ func (t *table) listTimeRanges(s *statement, timeValue, id string, order source.
 	case after == nil:
 		return []string{withoutTime, withTime}
 	case after.Time == nullTimeKey:
-		withoutTime += fmt.Sprintf(" AND %s %s %s", id, operator, t.bindID(s, after.ID))
+		withoutTime += " AND " + t.id.formatComparison(id, operator, t.bindID(s, after.ID))
 		if !isOldest {
 			return []string{withoutTime}
 		}
+	case t.id.HiddenOperators != nil:
+		// A comparison of rows takes one operator name for both members.
+		lastTime := s.bindTimeKey(after.Time)
+		ranges := []string{
+			fmt.Sprintf("%s = %s AND %s", timeValue, lastTime, t.id.formatComparison(id, operator, t.bindID(s, after.ID))),
+			fmt.Sprintf("%s %s %s", timeValue, operator, lastTime),
+		}
+		if isOldest {
+			return ranges
+		}
+		return append(ranges, withoutTime)
 	default:
 		withTime = fmt.Sprintf("(%s, %s) %s (%s, %s)", timeValue, id, operator, s.bindTimeKey(after.Time), t.bindID(s, after.ID))
 		if isOldest {

@@ -137,6 +137,9 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 	}
 	defer profile.FromContext(ctx).StartRequest().End()
 	return s.run(ctx, request, func(firstColumn string, values [][]byte) error {
+		if firstColumn == standbyLagsColumn {
+			return errStandbyLags
+		}
 		if firstColumn == tableChangedColumn {
 			s.connector.changeCount.Add(1)
 			s.connector.indexes.Store(nil)
@@ -164,6 +167,9 @@ func (s *session) encodeTransaction(statements []statement) (request []byte, err
 	// Only the given statements return columns.
 	appendStatement(configureTransaction, strconv.AppendInt(nil, s.connector.timeout.Milliseconds(), 10),
 		strconv.AppendBool(nil, s.connector.options.RowSecurity), []byte(s.getClientEncoding()))
+	if s.connector.checksStandby {
+		appendStatement(verifyStandby)
+	}
 	for _, statement := range statements {
 		for _, name := range statement.disabledPlanTypes {
 			appendStatement("SELECT FROM set_config($1, 'off', true)", []byte(name))
@@ -194,6 +200,9 @@ var failureBySQLState = map[string]source.Error{
 
 // classifyConnectError names the settings of dsn for a failure of TLS.
 func classifyConnectError(err error) error {
+	if errors.Is(err, errStandbyLags) {
+		return errStandbyLags
+	}
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return source.Errorf(api.SourceUnreachable, "the TLS certificate cannot be verified; set sslrootcert or sslmode in dsn")
 	}

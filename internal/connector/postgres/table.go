@@ -41,14 +41,15 @@ SELECT json_build_object(
   'TypeName', base.typname,
   'DeclaredType', format_type(a.atttypid, a.atttypmod),
   'Collation', ` + describeCollation + `,
+  'HiddenOperators', ` + describeOperators + `,
   'IsDeterministic', coalesce(c.collisdeterministic, true),
   'HasUnicodeTrigrams', (SELECT datctype NOT IN ('C', 'POSIX') FROM pg_database WHERE datname = current_database()))
 FROM pg_attribute a
 CROSS JOIN LATERAL (
   WITH RECURSIVE chain AS (
-    SELECT NULL::name AS typname, NULL::"char" AS typtype, FALSE AS is_array, a.atttypid AS next_type
+    SELECT NULL::oid AS type_oid, NULL::name AS typname, NULL::"char" AS typtype, FALSE AS is_array, a.atttypid AS next_type
     UNION ALL
-    SELECT t.typname, t.typtype, is_array OR t.typcategory = 'A', CASE WHEN t.typtype = 'd' THEN t.typbasetype WHEN t.typcategory = 'A' THEN t.typelem END
+    SELECT t.oid, t.typname, t.typtype, is_array OR t.typcategory = 'A', CASE WHEN t.typtype = 'd' THEN t.typbasetype WHEN t.typcategory = 'A' THEN t.typelem END
     FROM chain JOIN pg_type t ON t.oid = next_type)
   SELECT * FROM chain WHERE next_type IS NULL) AS base
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
@@ -75,6 +76,8 @@ type column struct {
 	IsNullable, IsArray, IsComposite, IsDeterministic bool
 	// Collation is the result of describeCollation.
 	Collation string
+	// HiddenOperators is the result of describeOperators.
+	HiddenOperators map[string]string
 	// HasUnicodeTrigrams is false if pg_trgm takes only ASCII for letters.
 	HasUnicodeTrigrams bool
 }

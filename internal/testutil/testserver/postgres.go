@@ -22,11 +22,22 @@ type Postgres struct {
 // StartPostgres starts an empty server, which trusts the user "postgres". Each of settings is --name=value.
 func StartPostgres(t testing.TB, settings ...string) *Postgres {
 	t.Helper()
+	return startPostgres(t, settings, "initdb", "--username=postgres", "--auth=trust", "--no-sync", "--encoding=UTF8", "--locale-provider=icu", "--icu-locale=en")
+}
+
+// StartStandby starts a server that streams the log of p.
+func (p *Postgres) StartStandby(t testing.TB) *Postgres {
+	t.Helper()
+	return startPostgres(t, nil, "pg_basebackup", "--dbname", p.FormatDSN("postgres"), "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+}
+
+// startPostgres starts a server on the data directory that program creates.
+func startPostgres(t testing.TB, settings []string, program string, arguments ...string) *Postgres {
+	t.Helper()
 	programs := filepath.Dir(FindInstalledPath(t, "/usr/lib/postgresql/*/bin/postgres"))
 	server := &Postgres{NewInstance(t, "postgres")}
 	dataDirectory := filepath.Join(server.Directory, "data")
-	server.RunProgram(filepath.Join(programs, "initdb"), "--pgdata", dataDirectory, "--username=postgres", "--auth=trust",
-		"--no-sync", "--encoding=UTF8", "--locale-provider=icu", "--icu-locale=en")
+	server.RunProgram(filepath.Join(programs, program), append(arguments, "--pgdata", dataDirectory)...)
 	probe := func() error {
 		connection, err := pgx.Connect(t.Context(), server.FormatDSN("postgres"))
 		if err != nil {

@@ -17,6 +17,9 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) (finding
 	if err != nil {
 		return []source.Finding{{IsFault: true, Message: err.Error()}}
 	}
+	if len(completed.Contents) == 1 && completed.Contents[0].RefusalReason != "" {
+		return []source.Finding{{Message: "the directory is empty, so every search lists it as unsearchable; mount its share, or else add any entry to it"}}
+	}
 	if len(completed.Contents) == 0 {
 		findings = append(findings, source.Finding{Message: "the directory holds no file; if it is a share, mount it"})
 	}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -47,7 +48,7 @@ func (c *connector) FindObject(ctx context.Context, key string) (*objectstore.Ob
 	return accessRoot(ctx, c, func(root *os.Root) (*objectstore.Object, error) {
 		switch info, err := statFile(root, key); {
 		case errors.Is(err, fs.ErrNotExist):
-			return nil, nil
+			return nil, requireEntry(root)
 		case err != nil:
 			return nil, newAccessError(err)
 		default:
@@ -67,7 +68,9 @@ func (f openedFile) discard() { _ = f.Close() } // The file was only read.
 // openFile returns source.ErrRecordNotFound, fs.ErrPermission, or an error of the source.
 func (c *connector) openFile(ctx context.Context, key string) (openedFile, error) {
 	opened, err := accessRoot(ctx, c, func(root *os.Root) (openedFile, error) {
-		if _, err := statFile(root, key); err != nil {
+		if _, err := statFile(root, key); errors.Is(err, fs.ErrNotExist) {
+			return openedFile{}, cmp.Or(requireEntry(root), err)
+		} else if err != nil {
 			return openedFile{}, err
 		}
 		// A named pipe that has replaced the file since must not block.

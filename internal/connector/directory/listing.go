@@ -55,6 +55,9 @@ func (c *connector) runWalk(ctx context.Context, request objectstore.ListRequest
 		if w.IsTruncated = errors.Is(err, errListingFull); err != nil && !w.IsTruncated {
 			return nil, newAccessError(err)
 		}
+		if len(w.Contents) == 0 && !w.IsTruncated {
+			return w, w.checkEmptyListing(root)
+		}
 		return w, nil
 	}, nil)
 }

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -150,7 +151,7 @@ func encodeRefusedDirectory(refused *Object, row *record.Record) error {
 	directory := strings.TrimSuffix(refused.Key, DirectoryEnd)
 	return rowfit.Document{ID: directory, Members: []rowfit.Member{
 		{Name: fieldKey, Values: []string{directory}, IsScalar: true},
-		{Name: query.UnsearchablePartsField, Values: []string{extract.Reason("listing denied").FormatPart(directory)}},
+		{Name: query.UnsearchablePartsField, Values: []string{cmp.Or(refused.RefusalReason, "listing denied").FormatPart(directory)}},
 		{Name: query.UnsearchedFieldsMember, Values: schema.ListNames(query.UnsearchablePartsField)},
 	}}.Encode(row)
 }

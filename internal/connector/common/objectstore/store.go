@@ -61,6 +61,8 @@ type Object struct {
 	// IsRefusedDirectory is true if the object stands for the remainder of a directory that the store does not list. It
 	// becomes one withheld row, and the walk continues after it.
 	IsRefusedDirectory bool `xml:"-"`
+	// RefusalReason, if set, replaces "listing denied" in that row.
+	RefusalReason extract.Reason `xml:"-"`
 	// Origin belongs to the Store.
 	Origin any `xml:"-"`
 }

@@ -70,10 +70,10 @@ func (c *connector) Diagnose(ctx context.Context, others []source.Connector) []s
 
 // diagnoseExclusions reports each of exclude_folders that matches none of entries, the folders of all mailboxes.
 func (c *connector) diagnoseExclusions(entries []listEntry) (findings []source.Finding) {
-	for _, excluded := range c.options.ExcludeFolders {
-		if len(entries) == 0 || slices.ContainsFunc(entries, func(entry listEntry) bool { return entry.isWithin(excluded) }) {
-			continue
-		}
+	if len(entries) == 0 {
+		return nil
+	}
+	for _, excluded := range c.listUnmatchedExclusions(entries) {
 		message := fmt.Sprintf("exclude_folders has %q, which matches no folder and so excludes nothing", excluded)
 		if nearest, isNear := findNearestFolder(excluded, entries); isNear {
 			message += fmt.Sprintf("; did you mean %q?", nearest)
@@ -98,15 +98,18 @@ func findNearestFolder(name string, entries []listEntry) (path string, isNear bo
 	return pathBySpelling[nearest], isNear
 }
 
-// diagnoseAccess reports the folders of the mailbox called owner that the server refuses or hides. entries lists all of them.
-func (o *operation) diagnoseAccess(owner string, entries []listEntry) (findings []source.Finding) {
+// diagnoseAccess reports the refusedFolders of the mailbox called owner.
+func (o *operation) diagnoseAccess(owner string) (findings []source.Finding) {
 	for _, refused := range o.refusedFolders {
-		findings = append(findings, source.Finding{IsFault: true, Message: fmt.Sprintf("folder %q: the server refused this folder of %s, "+
-			"so searches list it as unsearchable; grant access to it, or add it to exclude_folders", refused.name, owner)})
-	}
-	if missing := listMissingGmailFolders(entries); o.isGmail() && len(missing) > 0 {
-		findings = append(findings, source.Finding{IsFault: true, Message: fmt.Sprintf("Gmail hides %s of %s, whose messages are not "+
-			"searched; turn on \"Show in IMAP\" in the settings of its labels", formatNames(missing), owner)})
+		cause, remedy := "the server refused this folder", "grant access to it, or add it to exclude_folders"
+		switch refused.withholdingCause {
+		case causeHidden:
+			cause, remedy = "Gmail hides this folder", `turn on "Show in IMAP" in the settings of its labels, or add it to exclude_folders`
+		case causeSimilarName:
+			cause, remedy = "exclude_folders nearly names this folder", "correct or remove that name"
+		}
+		findings = append(findings, source.Finding{IsFault: true, Message: fmt.Sprintf("folder %q: %s of %s, so searches list it as unsearchable; %s",
+			refused.name, cause, owner, remedy)})
 	}
 	return findings
 }
@@ -149,7 +152,7 @@ func (o *operation) diagnoseMailbox(entries []listEntry, siblings []*connector) 
 	case err != nil:
 		return nil, err
 	}
-	findings = o.diagnoseAccess(owner, entries)
+	findings = o.diagnoseAccess(owner)
 	uncovered := slices.DeleteFunc(entries, func(entry listEntry) bool {
 		return slices.ContainsFunc(siblings, func(sibling *connector) bool { return sibling.coversMailbox(loginName) && sibling.coversFolder(entry) })
 	})

@@ -4,6 +4,8 @@ package imap
 
 import (
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -128,4 +131,32 @@ func TestFolderThatReplacesAnEmptyOneIsSearched(t *testing.T) {
 		}
 		assert.Len(t, conformance.ReadRows(t, opened, source.PageRequest{}), 2, folderName)
 	}
+}
+
+// The rotation follows the EXAMINE of a pipeline. Every command that reads a message then makes Dovecot reset the index.
+func TestRotationWithinAPipelineLeavesTheServerUnchanged(t *testing.T) {
+	knownbug.Run(t, "the search has changed the server", func(t *testing.T) {
+		f := fixture{testserver.StartDovecot(t, "mail_location = mdbox:~/mail").MailServer}
+		entry := f.CreateMailbox(t, "Journal", generateMessages("old", 3))
+		var remainingCommandCount atomic.Int64
+		isPaused, isRotated, isFinished := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		address := startCommandProxy(t, f.Address(), func() {
+			if remainingCommandCount.Add(-1) == 0 {
+				close(isPaused)
+				<-isRotated
+			}
+		})
+		opened := openConnector(t, strings.Replace(entry, f.Address(), address, 1)+"limits: {max_concurrency: 1}")
+		require.Len(t, conformance.ReadRows(t, opened, source.PageRequest{}), 3)
+		remainingCommandCount.Store(2)
+		go func() {
+			defer close(isFinished)
+			_, _, _ = conformance.FetchRows(t.Context(), opened, source.PageRequest{}) // A refusal would be correct too.
+		}()
+		<-isPaused
+		expected := f.rotateJournal(t)
+		close(isRotated)
+		<-isFinished
+		assert.Equal(t, expected, f.readServerContent(t), "the search has changed the server")
+	})
 }

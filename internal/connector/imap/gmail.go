@@ -39,12 +39,21 @@ func (r *request) selectsFolders() bool {
 // cursors, locators and ids that name it keep their meaning.
 func (r *request) skipsFolder(target *folder) bool { return target.isLabel && !r.readsLabels }
 
-// listMissingGmailFolders returns the names of those of All Mail, Trash and Spam that entries lacks.
-func listMissingGmailFolders(entries []listEntry) (names []string) {
+// listHiddenFolders returns those of All Mail, Trash and Spam that the source covers, and that listed lacks because the owner of the
+// mailbox has turned off "Show in IMAP". They have their English names.
+func (s *session) listHiddenFolders(listed []listEntry) (hidden []folder) {
+	if !s.isGmail() {
+		return nil
+	}
+	parentName := "[Gmail]"
+	if slices.ContainsFunc(listed, func(entry listEntry) bool { return entry.isWithin("[Google Mail]") }) {
+		parentName = "[Google Mail]"
+	}
 	for index, name := range []string{"All Mail", "Trash", "Spam"} {
-		if !slices.ContainsFunc(entries, func(entry listEntry) bool { return entry.hasFlag(gmailFolderFlags[index]) }) {
-			names = append(names, name)
+		missing := listEntry{folder: folder{name: parentName + "/" + name, withholdingCause: causeHidden}, delimiter: "/", isSelectable: true}
+		if s.owner.coversFolder(missing) && !slices.ContainsFunc(listed, func(entry listEntry) bool { return entry.hasFlag(gmailFolderFlags[index]) }) {
+			hidden = append(hidden, missing.folder)
 		}
 	}
-	return names
+	return hidden
 }

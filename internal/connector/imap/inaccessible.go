@@ -1,6 +1,7 @@
 package imap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,6 +26,13 @@ const (
 	maxProbeCount = 8
 )
 
+// The causes that a refusal row states.
+const (
+	causeRefused     = "refused by the server"
+	causeHidden      = "hidden from IMAP"
+	causeSimilarName = "nearly named in exclude_folders"
+)
+
 // refusedProgress marks the cursor of a refusal row, which follows all of its mailbox. No walk has these sums, except by
 // a chance of 2^-96.
 var refusedProgress = progress{sums: powerSums{modulus - 1, modulus - 1, modulus - 1, modulus - 1}}
@@ -34,6 +42,8 @@ type refusal struct {
 	owner mailbox
 	// folderNames is sorted. It is nil if the whole mailbox is refused.
 	folderNames []string
+	// parts holds the distinct elements of query.UnsearchablePartsField for folderNames.
+	parts []string
 }
 
 func (f *refusal) computeHash() uint64 {
@@ -65,18 +75,24 @@ func (s *session) recordRefusal(target *folder) (isConfirmed bool) {
 
 // findRefusal returns those folders of the last listing that the server refuses and the filter selects, or nil.
 func (o *operation) findRefusal() *refusal {
-	var names []string
+	var names, parts []string
+	// The digest in the cursor of an earlier release covers no hidden folder.
+	omitsHidden := o.RuleRevision != source.RuleRevisionCurrent && o.Order != source.OrderSource
 	for index := range o.refusedFolders {
 		refused := &o.refusedFolders[index]
+		if omitsHidden && refused.withholdingCause == causeHidden {
+			continue
+		}
 		if !o.skipsFolder(refused) && newSelector(o.Filter, o.layout).specializeFilter(o.mailbox, refused).Kind != query.KindFalse {
-			names = append(names, refused.name)
+			names, parts = append(names, refused.name), append(parts, "folder: "+cmp.Or(refused.withholdingCause, causeRefused))
 		}
 	}
 	if len(names) == 0 {
 		return nil
 	}
 	slices.Sort(names)
-	return &refusal{owner: o.mailbox, folderNames: names}
+	slices.Sort(parts)
+	return &refusal{owner: o.mailbox, folderNames: names, parts: slices.Compact(parts)}
 }
 
 // hasOnlyMissingFolder reports whether s holds the last UIDs of folders and one further term, so that none of folders has
@@ -131,14 +147,14 @@ func (r *request) probeMailboxes(ctx context.Context) bool {
 // newRefusalMessage returns the finished message of refused. rankTime is zero in OrderSource.
 func (r *request) newRefusalMessage(refused *refusal, rankTime time.Time) (*message, error) {
 	built := &message{location: location{mailboxKey: refused.owner.key}, owner: refused.owner, keyTime: rankTime, state: stateBuilt}
-	part, unsearchedFields := "folder: refused by the server", r.listMessageFields()
+	parts, unsearchedFields := refused.parts, r.listMessageFields()
 	if refused.folderNames == nil {
-		part, unsearchedFields = "mailbox: refused by the server", append(unsearchedFields, fieldFolder)
+		parts, unsearchedFields = []string{"mailbox: " + causeRefused}, append(unsearchedFields, fieldFolder)
 	}
 	document := rowfit.Document{ID: r.layout.formatID(refused.owner, 0, 0), Time: rankTime, Members: []rowfit.Member{
 		{Name: fieldFolder, Values: refused.folderNames, IsScalar: true},
 		refused.owner.getCustodian(),
-		{Name: query.UnsearchablePartsField, Values: []string{part}},
+		{Name: query.UnsearchablePartsField, Values: parts},
 		{Name: query.UnsearchedFieldsMember, Values: unsearchedFields},
 	}}
 	if err := document.BuildRow(&built.row.Record, r.capabilities.MaxRowBytes, r.Residual); err != nil {

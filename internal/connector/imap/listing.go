@@ -79,13 +79,15 @@ func (s *session) finishListing(l listing) error {
 	if err := checkStatus(l.list); err != nil {
 		return mailboxError{err}
 	}
-	entries := parseListResponses(l.list)
-	entries = slices.DeleteFunc(entries, func(entry listEntry) bool { return !s.owner.coversFolder(entry) })
+	listed := parseListResponses(l.list)
+	entries := slices.DeleteFunc(slices.Clone(listed), func(entry listEntry) bool { return !s.owner.coversFolder(entry) })
+	entries, withheld := s.owner.withholdSimilarFolders(listed, entries)
 	s.markLabels(entries)
 	folders, err := s.readStates(listEntryFolders(entries), l.parseStates())
 	if err != nil {
 		return err
 	}
+	s.refusedFolders = slices.Concat(s.refusedFolders, withheld, s.listHiddenFolders(listed))
 	if len(folders) == 0 && !s.owner.layout.hasMailboxes {
 		if len(s.refusedFolders) > 0 {
 			return s.owner.newFolderRefusal(s.refusedFolders[0].name)

@@ -61,6 +61,14 @@ func TestDovecot(t *testing.T) {
 	})
 }
 
+func TestDovecotWithMdbox(t *testing.T) {
+	t.Parallel()
+	runTests(t, testserver.StartDovecot(t, "mail_location = mdbox:~/mail", "mail_max_userip_connections = 30").MailServer, map[string]func(fixture, *testing.T){
+		"Date": newConformanceTest("sortable: true"), "Changes": fixture.testChanges, "NewMail": fixture.testNewMail,
+		"FolderChanges": fixture.testFolderChanges, "Locators": fixture.testLocators, "MoveDuringARequest": fixture.testMoveDuringARequest,
+	})
+}
+
 func TestCyrus(t *testing.T) {
 	t.Parallel()
 	runTests(t, testserver.StartCyrus(t), commonTests)

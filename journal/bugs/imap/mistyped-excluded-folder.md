@@ -1,12 +1,9 @@
-# A mistyped name in `exclude_folders` excludes nothing
+# A mistyped name in `exclude_folders` excluded nothing
 
-- **Found by:** a reading of the code by the author of the earlier fix.
+- **Found by:** a reading of the code by the author of an earlier fix.
 - **How it showed:** With `exclude_folders: [Privat]`, the folder Private was searched.
-- **Cause:** A name need not match a folder.
-- **Fix:** Open. Released files may name a folder that a mailbox does not have yet, such as Junk, and the server answers both cases alike.
-- **Test:** `TestMistypedExcludedFolderIsRefused`, expected to fail.
-
-## Why it cannot be refused
-One operator mistypes Private as Privat. Another uses one list for German and English accounts, excludes Privat, and needs Private searched. For an account that has only Private, the
-configuration and every reply of the server are equal. The first must be refused, and the second is a released configuration that must keep working. A test for similar names
-would also refuse `Archive2023` beside `Archive2024`, and let a user block the source by creating a folder.
+- **Cause:** A name need not match a folder, since one list can serve mailboxes with different folders. For the same reason the source cannot be refused.
+- **Fix:** A folder that such a name nearly matches is neither searched nor dropped: it counts as a refused folder, which the mailbox's withheld row names. Names that differ in a digit, such as
+  `Archive2023` and `Archive2024`, and short ones such as Junk and June, are not near.
+- **Cost:** A stored time order over a mailbox with such a folder fails with `source_changed` until the name is corrected or the source is restarted.
+- **Test:** `TestFolderThatAnExclusionNearlyNamesIsWithheld`.

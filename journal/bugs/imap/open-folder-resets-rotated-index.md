@@ -7,7 +7,8 @@
   and SEARCH all did so, while LIST, CAPABILITY, UNSELECT and EXAMINE did not. STATUS describes the old folder, so no command on that connection can tell whether the next is safe.
 - **Fix:** Every pipeline opens its folders with EXAMINE and ends with UNSELECT, or with an EXAMINE that fails if the server lacks that extension. The ping is CAPABILITY. All rules for a folder
   that was left open are gone, and so is the pool's choice of a connection by its folder.
-- **What remains:** The defect is the server's, and IMAP has no lock on a folder. A rotation that happens while Dovecot executes the commands of one pipeline can still meet it, as with any client that reads.
+- **What remains:** The defect is the server's, and IMAP has no lock on a folder. A rotation that happens while Dovecot executes the commands of one pipeline can still meet it, as with any client that reads
+  (`TestRotationWithinAPipelineLeavesTheServerUnchanged`, expected to fail).
 - **Cost:** No round trip, but a Maildir is scanned again in each. `BenchmarkPage` on a folder of 48,000 messages at 100 ms, one run of 5 pages on a busy host: `*` takes 213 ms instead of 112, one sender 273
   instead of 139, and in `oldest` 327 instead of 171, and 343 instead of 207.
 - **Tests:** `TestReadingARotatedFolderLeavesTheServerUnchanged`, `TestFolderThatReplacesAnEmptyOneIsSearched`.

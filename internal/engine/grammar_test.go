@@ -25,5 +25,5 @@ func TestTokenKeepsAPhraseWithManyAmounts(t *testing.T) {
 	defer page.Release()
 	opened, err := node.openWalk(Caller{}, &api.SearchRequest{PageToken: page.NextPageToken})
 	require.NoError(t, err)
-	require.Equal(t, query.Grammar4, opened.token.Plan.Query.GetGrammar())
+	require.Equal(t, query.LatestGrammar, opened.token.Plan.Query.GetGrammar())
 }

@@ -43,7 +43,7 @@ func (b *binder) bindTextSpellings(field Field, term *term) Filter {
 	}
 	texts := term.texts
 	if field.Traits&TraitAnyNameOrder != 0 {
-		texts = addNameOrders(texts)
+		texts = b.grammar.addNameOrders(texts)
 	}
 	spelled := term.bindSpellings(texts, func(text spelling) Filter {
 		operator := OpMatch
@@ -80,16 +80,18 @@ func relaxToWords(field Field, pattern Pattern) Filter {
 }
 
 func (b *binder) bindKeywordSpellings(field Field, term *term) Filter {
-	return term.bindSpellings(term.listKeywordsOfField(field), func(keyword spelling) Filter {
-		switch {
-		case keyword.isGlob:
-			return b.bindKeywordPattern(field, Pattern{Text: keyword.toGlob()})
-		case keyword.isPrefix:
-			return b.addPredicate(field, OpPrefix, keyword.text)
-		default:
-			return b.addPredicate(field, OpEqual, keyword.text)
-		}
-	})
+	return term.bindSpellings(term.listKeywordsOfField(field), func(keyword spelling) Filter { return b.bindKeywordSpelling(field, keyword) })
+}
+
+func (b *binder) bindKeywordSpelling(field Field, keyword spelling) Filter {
+	switch {
+	case keyword.isGlob:
+		return b.bindKeywordPattern(field, Pattern{Text: keyword.toGlob()})
+	case keyword.isPrefix:
+		return b.addPredicate(field, OpPrefix, keyword.text)
+	default:
+		return b.addPredicate(field, OpEqual, keyword.text)
+	}
 }
 
 func (b *binder) bindKeywordPattern(field Field, pattern Pattern) Filter {

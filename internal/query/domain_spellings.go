@@ -23,7 +23,7 @@ func (t *term) addDomainSpellings(spellings []spelling) []spelling {
 		}
 		if converted, err := convertDomain(domain); err == nil && strings.Contains(strings.ToLower(domain+converted), "xn--") {
 			added.text = added.text[:domainOffset] + converted
-			spellings, t.hasGrammar4Spelling = appendDistinct(spellings, added), true
+			spellings = appendDistinct(spellings, added)
 		}
 	}
 	return spellings

@@ -43,6 +43,8 @@ const (
 	OpPattern Operator = "pattern"
 	// OpIdentical compares a keyword bytewise.
 	OpIdentical Operator = "identical"
+	// OpLogin accepts a text that lists parties if one of them is exactly Predicate.Value.
+	OpLogin Operator = "login"
 	// OpRegex searches a keyword or a text for the expression that ParseRegex reads from Predicate.Value.
 	OpRegex Operator = "regex"
 	// OpSample tests the id of a row against the Sample that ParseSample reads from Predicate.Value.

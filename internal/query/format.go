@@ -6,7 +6,7 @@ import (
 )
 
 var operatorSymbols = map[Operator]string{
-	OpEqual: ":", OpPrefix: ":", OpMatch: ":", OpMatchPrefix: ":", OpPattern: ":", OpIdentical: ":", OpRegex: ":",
+	OpEqual: ":", OpPrefix: ":", OpMatch: ":", OpMatchPrefix: ":", OpPattern: ":", OpIdentical: ":", OpLogin: ":", OpRegex: ":",
 	OpLess: "<", OpLessOrEqual: "<=", OpGreater: ">", OpGreaterOrEqual: ">=",
 }
 

@@ -34,7 +34,9 @@ func resolveQuery(text string, schemas ...Schema) (*Query, error) {
 }
 
 func TestGrammar6BindsEquallyAfterAToken(t *testing.T) {
-	const dana = `custodian:dweiss OR from:dweiss OR from_name:dweiss OR custodian:"D WITH {\"x" OR from:"D WITH {\"x" OR from_name:"D WITH {\"x"`
+	const dana = `custodian:dweiss OR from:dweiss OR from_name:dweiss OR custodian:"D WITH {\"x" OR custodian:"WITH {\"x D" OR ` +
+		`custodian:"{\"x D WITH" OR custodian:"WITH {\"x, D" OR custodian:"{\"x, D WITH" OR ` +
+		`from:"D WITH {\"x" OR from:"D WITH {\"x" OR from_name:"D WITH {\"x"`
 	for text, expected := range map[string]string{
 		`source:mail-de`: "", `source:MAIL-*`: "", `source:m?il*e`: "", `source:tickets`: "NOT *", `source:tickets,mail-de`: "",
 		`-source:mail-de OR text:a`:                   "text:a",

@@ -27,7 +27,7 @@ type jsonPattern struct {
 var (
 	patternKindNames         = []string{PatternTerm: "term", PatternOr: "or", PatternNear: "near", PatternBefore: "before", PatternSequence: "sequence"}
 	extensionOperatorsByType = map[FieldType][]Operator{
-		Keyword: {OpEqual, OpPrefix, OpPattern, OpIdentical, OpRegex, OpSample},
+		Keyword: {OpEqual, OpPrefix, OpPattern, OpIdentical, OpLogin, OpRegex, OpSample},
 		Text:    {OpMatch, OpMatchPrefix, OpPattern, OpRegex},
 	}
 )

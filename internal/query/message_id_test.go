@@ -10,10 +10,10 @@ import (
 func TestOnlyGrammar4AddsBracketsToAMessageID(t *testing.T) {
 	const text = "message_id:a@b.example"
 	schema := Schema{{Name: "message_id", Type: Keyword}}
-	current, err := Parse(text)
+	current, err := Grammar4.Parse(text)
 	require.NoError(t, err)
-	assert.Equal(t, Grammar4, current.grammar)
 	assert.Contains(t, current.Bind(schema).String(), "<a@b.example>")
+	assert.Equal(t, current.Bind(schema), mustParse(t, text).Bind(schema))
 	stored, err := Grammar3.Parse(text)
 	require.NoError(t, err)
 	assert.Equal(t, KindPredicate, stored.Bind(schema).Kind)

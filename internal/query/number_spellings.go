@@ -35,9 +35,7 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 		t.sequence = buildAmountSequence(literal)
 	}
 	if separated := separateAmounts(literal.text); t.grammar >= Grammar4 && separated != literal.text {
-		spellingCount := len(texts)
 		texts = appendRegrouped(texts, spelling{text: separated, isPrefix: literal.isPrefix})
-		t.hasGrammar4Spelling = len(texts) > spellingCount
 	}
 	if len(texts) > 1 || isQuoted || t.field == "" {
 		return texts

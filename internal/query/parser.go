@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -22,12 +23,10 @@ import (
 // Grammar6 also accepts "regex(" quoted ")" in place of the values (regex.go), and definitions at the end (person.go).
 type parser struct {
 	lexer
-	// isNewQuery is false for the query of a token. needsGrammar4 is true once a term has a reading that Grammar3 lacks.
-	isNewQuery, needsGrammar4 bool
-	// needsGrammar6 is true once a term has its syntax.
-	needsGrammar6 bool
-	grammar       Grammar
-	terms         []*term
+	// isNewQuery is false for the query of a token.
+	isNewQuery bool
+	grammar    Grammar
+	terms      []*term
 	// termCount also counts the operands of proximity operators, which leave terms.
 	termCount int
 	// notes holds the elements of Query.ListNotes.
@@ -64,9 +63,12 @@ const (
 	Grammar5
 	// Grammar6 adds source:, sample:, person: with its definitions, and regex().
 	Grammar6
+	// Grammar7 has the syntax of Grammar6. It matches a name alike in every kind of term (people.go), ends a prefix at a
+	// separator, reads typographic dashes as hyphens, and has more notes.
+	Grammar7
 
-	// LatestGrammar is the greatest Grammar.
-	LatestGrammar = Grammar6
+	// LatestGrammar is the greatest Grammar, and that of every new query.
+	LatestGrammar = Grammar7
 )
 
 // Parse parses a new query: text in the current grammar, which may also hold pasted lists of addresses. Its error is an *Error.
@@ -82,21 +84,15 @@ func Parse(text string) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := parser{lexer: lexer{text: rewritten.text}, grammar: Grammar4, isNewQuery: true}
+	p := parser{lexer: lexer{text: rewritten.text}, grammar: LatestGrammar, isNewQuery: true}
 	parsed, err := p.parseQuery()
 	if err != nil {
 		return nil, rewritten.relocateError(err)
 	}
-	if !p.needsGrammar4 {
-		parsed.grammar = Grammar3
-	}
-	parsed.rewrittenText = rewritten
+	parsed.rewrittenText, parsed.identifiersByName = rewritten, identifiersByName
 	if rewritten.namedText != rewritten.text {
 		_, nameNotes := LatestGrammar.removeDisplayNames(rewritten.namedText)
-		parsed.grammar, parsed.notes = Grammar5, append(nameNotes, parsed.notes...)
-	}
-	if p.needsGrammar6 || identifiersByName != nil {
-		parsed.grammar, parsed.identifiersByName = Grammar6, identifiersByName
+		parsed.notes = append(nameNotes, parsed.notes...)
 	}
 	return parsed, nil
 }
@@ -133,7 +129,10 @@ func (p *parser) parseQuery() (*Query, error) {
 	if !p.isAtEnd() {
 		return nil, p.fail(p.offset, "unmatched closing parenthesis")
 	}
-	return &Query{rewrittenText: rewrittenText{text: p.text}, grammar: p.grammar, root: root, terms: p.terms, termCount: p.termCount, notes: p.notes}, nil
+	return &Query{
+		rewrittenText: rewrittenText{text: p.text}, grammar: p.grammar, root: root, terms: p.terms, termCount: p.termCount, notes: p.notes,
+		hasBuiltinName: slices.ContainsFunc(p.terms, func(parsed *term) bool { return parsed.builtinName != "" }),
+	}, nil
 }
 
 func checkCharacters(text string) error {
@@ -263,7 +262,7 @@ func (p *parser) enterScope(current *scope) error {
 
 func (p *parser) parsePrimary(current scope) (node, error) {
 	p.acceptTilde(&current)
-	if start := p.offset; p.acceptsGrammar6() && p.acceptRegexOpener() {
+	if start := p.offset; p.grammar >= Grammar6 && p.acceptRegexOpener() {
 		return p.parseRegex(current, start)
 	}
 	if p.isNewQuery && current.selector.field == "" {
@@ -296,7 +295,7 @@ func (p *parser) parseOperand(current scope, hasSelector bool) (node, error) {
 	switch start := p.offset; {
 	case p.peekCharacter() == '(':
 		return p.parseGroup(current)
-	case p.acceptsGrammar6() && p.acceptRegexOpener():
+	case p.grammar >= Grammar6 && p.acceptRegexOpener():
 		return p.parseRegex(current, start)
 	case p.isNewQuery && hasSelector && unquotedRegexPattern.MatchString(p.getRest()):
 		return node{}, p.failForeign(p.peekWord(), regexpHint)

@@ -9,8 +9,8 @@ import (
 const (
 	// participantsField stands for every field that names people, in a source that has no field of this name.
 	participantsField = "participants"
-	// nameSuffix turns the name of a field of addresses into that of the field with their display names.
-	nameSuffix = "_name"
+	// NameSuffix turns the name of a field of addresses into that of the field with their display names.
+	NameSuffix = "_name"
 )
 
 // participantNames lists the fields that name people whatever their traits. Tokens depend on it, so it never changes.
@@ -23,13 +23,13 @@ func (f Field) IsParticipant() bool {
 
 // IsParticipantName reports whether a keyword or text field with this name names people without TraitParticipant.
 func IsParticipantName(name string) bool {
-	return slices.Contains(participantNames, strings.TrimSuffix(strings.ToLower(name), nameSuffix))
+	return slices.Contains(participantNames, strings.TrimSuffix(strings.ToLower(name), NameSuffix))
 }
 
 // findDisplayNames returns the index of the text field with the display names of the field at index, or -1.
 func (s Schema) findDisplayNames(index int) int {
 	if s[index].IsParticipant() {
-		if found := s.resolveName(s[index].Name + nameSuffix); found >= 0 && s[found].Type == Text {
+		if found := s.resolveName(s[index].Name + NameSuffix); found >= 0 && s[found].Type == Text {
 			return found
 		}
 	}
@@ -68,7 +68,7 @@ func (b *binder) bindToParticipants(term *term, types ...FieldType) Filter {
 		case !slices.Contains(types, field.Type) || !field.IsParticipant():
 		case field.Type == Text:
 			// A display name that merely spells the domain is no address in it.
-			if !isDomain(term.plainText) || !strings.HasSuffix(strings.ToLower(field.Name), nameSuffix) {
+			if !isDomain(term.plainText) || !strings.HasSuffix(strings.ToLower(field.Name), NameSuffix) {
 				operands = append(operands, b.bindText(field, term))
 			}
 		case term.isAddress():
@@ -80,9 +80,19 @@ func (b *binder) bindToParticipants(term *term, types ...FieldType) Filter {
 	return combine(KindOr, operands...)
 }
 
-// mayBeName is false for an address, and for one word with a final *, which is the prefix of an address.
+// mayBeName is false for an address, and for the prefix of one: dana.*, and before Grammar7 any single word with a final *.
 func (t *term) mayBeName() bool {
-	return t.texts != nil && t.hasWord && !t.isKeywordOnly && !t.isAddress() && (!t.isPrefix || strings.Contains(t.text, " "))
+	isExcludedPrefix := t.isPrefix && !strings.Contains(t.text, " ") && (t.grammar < Grammar7 || spelling{text: t.text, isGlob: true}.endsWithSeparator())
+	return t.texts != nil && t.hasWord && !t.isKeywordOnly && !t.isAddress() && !isExcludedPrefix
+}
+
+// isFullName reports whether the term may be a name of several words, which no login is.
+func (t *term) isFullName() bool {
+	return t.mayBeName() && len(splitName(t.plainText)) > 1 && strings.ContainsFunc(t.plainText, unicode.IsLetter)
+}
+
+func splitName(text string) []string {
+	return strings.FieldsFunc(text, func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
 }
 
 // bindName returns what from:"Dana Weiss" matches besides the keyword itself, for the field at index: the words of
@@ -93,13 +103,44 @@ func (b *binder) bindName(index int, term *term) Filter {
 	}
 	nameIndex := b.schema.findDisplayNames(index)
 	if nameIndex < 0 {
-		return Filter{Kind: KindFalse}
+		return b.bindNameInKeyword(b.schema[index], term)
 	}
 	names := b.bindText(b.schema[nameIndex], term)
 	if b.schema[index].Type == Text {
 		return names
 	}
 	return combine(KindOr, names, b.bindText(b.schema[index], term))
+}
+
+// bindNameInKeyword returns what a full name matches in field besides the keyword itself. That is its words in any order of the name,
+// unless the source compares the field by its own rules. Such a source is asked for each order as a whole, and need not be scanned.
+func (b *binder) bindNameInKeyword(field Field, name *term) Filter {
+	switch {
+	case b.grammar < Grammar7 || field.Type != Keyword || !field.IsParticipant() || !name.isFullName():
+		return Filter{Kind: KindFalse}
+	case field.isLenient():
+		return b.bindText(field, name)
+	}
+	var orders []spelling
+	for _, words := range listNameOrders(name.plainText) {
+		orders = append(orders, spelling{text: strings.Join(words, " "), isPrefix: name.isPrefix})
+	}
+	for _, text := range listSurnameFirstForms(name.plainText) {
+		orders = append(orders, spelling{text: text, isPrefix: name.isPrefix})
+	}
+	return name.bindSpellings(orders, func(order spelling) Filter { return b.bindKeywordSpelling(field, order) })
+}
+
+// listSurnameFirstForms returns each way to write a name without a comma as "Weiss, Dana".
+func listSurnameFirstForms(name string) (forms []string) {
+	if strings.Contains(name, ",") {
+		return nil
+	}
+	for index, words := range listNameOrders(name) {
+		surnameLength := len(words) - index - 1
+		forms = append(forms, strings.Join(words[:surnameLength], " ")+", "+strings.Join(words[surnameLength:], " "))
+	}
+	return forms
 }
 
 // AllowAnyNameOrder sets TraitAnyNameOrder on the fields of s that name people. The engine does so in the schema that it
@@ -114,18 +155,32 @@ func (s Schema) AllowAnyNameOrder() {
 
 // addNameOrders adds the rotations of each phrase that may be a name, so that "Dana Weiss" matches "Weiss, Dana" and
 // "Berg, Jan van" matches "Jan van Berg".
-func addNameOrders(texts []spelling) []spelling {
-	const maxNameWords = 4
-	isNoName := func(character rune) bool { return character == '@' || unicode.IsDigit(character) }
+func (g Grammar) addNameOrders(texts []spelling) []spelling {
 	all := slices.Clone(texts)
 	for _, text := range texts {
-		words := strings.FieldsFunc(text.text, func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
-		if text.isGlob || text.isPrefix || len(words) > maxNameWords || strings.ContainsFunc(text.text, isNoName) {
-			continue
+		if text.isGlob || text.isPrefix {
+			if g < Grammar7 {
+				continue
+			}
+			text = spelling{text: text.toGlob(), isGlob: true} // Each wildcard stays on its word.
 		}
-		for index := 1; index < len(words); index++ {
-			all = appendDistinct(all, spelling{text: strings.Join(slices.Concat(words[index:], words[:index]), " ")})
+		for _, words := range listNameOrders(text.text) {
+			all = appendDistinct(all, spelling{text: strings.Join(words, " "), isGlob: text.isGlob})
 		}
 	}
 	return all
+}
+
+// listNameOrders returns the words of text in each other rotation, or nil if text cannot be a name.
+func listNameOrders(text string) (orders [][]string) {
+	const maxNameWords = 4
+	isNoName := func(character rune) bool { return character == '@' || unicode.IsDigit(character) }
+	words := splitName(text)
+	if len(words) > maxNameWords || strings.ContainsFunc(text, isNoName) {
+		return nil
+	}
+	for index := 1; index < len(words); index++ {
+		orders = append(orders, slices.Concat(words[index:], words[:index]))
+	}
+	return orders
 }

@@ -53,7 +53,7 @@ func formatDefinitions(identifiersByName map[string][]string) string {
 // Resolve returns q with the identifiers of each person that it names, or an *Error for a name that directory lacks. Where one
 // of schemas declares the field itself, the name may be a value of that field, and is no error.
 func (q *Query) Resolve(directory Directory, schemas []Schema) (*Query, error) {
-	if q.grammar < Grammar6 {
+	if !q.hasBuiltinName {
 		return q, nil
 	}
 	resolved := *q
@@ -98,7 +98,7 @@ func (b *binder) bindPerson(person *term) Filter {
 	var operands []Filter
 	for _, identifier := range b.identifiersByName[person.text] {
 		value := &term{selector: selector{field: person.field, operator: OpEqual}, literal: parseLiteral(identifier, false)}
-		value.grammar, value.ignoresAccents = Grammar6, person.ignoresAccents
+		value.grammar, value.ignoresAccents = person.grammar, person.ignoresAccents
 		value.addReadings(newQuotedValue(identifier))
 		for _, field := range b.schema {
 			if field.IsParticipant() || isCustodian(field) {
@@ -111,20 +111,38 @@ func (b *binder) bindPerson(person *term) Filter {
 
 func newQuotedValue(text string) value { return value{text: text, isQuoted: true} }
 
-// bindIdentifier compares a keyword as a whole. So it does a display name if the identifier is one word, since the login dana
-// does not identify every Dana.
+// bindIdentifier binds an address or a full name as a term on field does. A login must be the whole of a keyword or of a name, since
+// the login dana does not identify every Dana.
 func (b *binder) bindIdentifier(field Field, identifier *term) Filter {
-	isDisplayName := strings.HasSuffix(strings.ToLower(field.Name), nameSuffix)
+	isDisplayName := strings.HasSuffix(strings.ToLower(field.Name), NameSuffix)
+	isLogin := identifier.mayBeName() && len(splitName(identifier.plainText)) == 1
+	if b.grammar < Grammar7 {
+		isLogin = isDisplayName && !strings.ContainsFunc(identifier.text, func(character rune) bool { return !isWordPart(character) })
+	} else if !field.IsParticipant() {
+		field = convertToParticipant(field)
+	}
 	switch {
 	case field.Type == Keyword:
-		return b.bindKeyword(field, identifier)
+		return addAlternative(b.bindKeyword(field, identifier), b.bindNameInKeyword(field, identifier))
 	case !identifier.hasWord || isDisplayName && isDomain(identifier.plainText):
 		return Filter{Kind: KindFalse}
-	case !isDisplayName || strings.ContainsFunc(identifier.text, func(character rune) bool { return !isWordPart(character) }):
+	case !isLogin:
 		return b.bindText(field, identifier)
 	}
 	superset := b.addPredicate(field, OpMatch, identifier.plainText)
-	filter := b.addPredicate(field, OpEqual, identifier.plainText)
+	filter := b.addPredicate(field, OpLogin, identifier.plainText)
+	if isDisplayName {
+		filter.Predicate.Operator = OpEqual
+	}
 	filter.Predicate.Type, filter.Predicate.IsLenient, filter.Predicate.Superset = Keyword, false, &superset
 	return identifier.applyAccents(filter)
+}
+
+// convertToParticipant returns field with the traits that a new walk gives a field that names people.
+func convertToParticipant(field Field) Field {
+	field.Traits |= TraitParticipant
+	converted := Schema{field}
+	converted.AllowAnyNameOrder()
+	converted.EnableLenientFilters()
+	return converted[0]
 }

@@ -46,6 +46,8 @@ type Query struct {
 	// termCount also counts the operands of proximity operators.
 	termCount int
 	notes     []string
+	// hasBuiltinName is true if a term or a listed term names one of grammar6Fields.
+	hasBuiltinName bool
 	// identifiersByName defines the names after person:.
 	identifiersByName map[string][]string
 	// sourceName is set by ForSource, and listedTerms by WithTerms.

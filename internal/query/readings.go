@@ -24,8 +24,6 @@ type readings struct {
 	isSignAmbiguous bool
 	// mayBeFieldName is true if the term is an error of a new query where it is the name of a field.
 	mayBeFieldName bool
-	// hasGrammar4Spelling is true if texts has an element that Grammar3 lacks.
-	hasGrammar4Spelling bool
 	// keywords and texts list the spellings of the value for a field of that type. They are nil in Grammar1.
 	keywords, texts []spelling
 	// keywordStorage and textStorage spare the usual term, which has one spelling, two allocations.
@@ -61,6 +59,11 @@ func (s spelling) toGlob() string {
 	return glob
 }
 
+func (s spelling) endsWithSeparator() bool {
+	last, _ := utf8.DecodeLastRuneInString(strings.TrimRightFunc(s.text, fold.IsInvisible))
+	return !isWordPart(last) && (!s.isGlob || last != '*' && last != '?')
+}
+
 var (
 	// amountPattern accepts a number with or without grouped digits, a currency sign and cents.
 	amountPattern = regexp.MustCompile(`^\p{Sc}?([1-9][0-9]{3,11}|[1-9][0-9]{0,2}(?:,[0-9]{3}){1,3}|[1-9][0-9]{0,2}(?:[.'][0-9]{3}){2,3})([.,][0-9]{2})?\p{Sc}?$`)
@@ -72,8 +75,17 @@ func (t *term) addReadings(read value) {
 	if t.start == nil {
 		t.start, t.end = parseTimestamp(read.text)
 	}
+	if t.start == nil && t.grammar >= Grammar7 && strings.ContainsAny(read.text, typographicDashes) {
+		plain := term{literal: parseLiteral(replaceDashes(read.text), false)}
+		plain.addReadings(value{text: plain.text})
+		t.start, t.end = plain.start, plain.end
+	}
 	t.keywords, t.texts = t.listKeywords(read), addRepairedSpellings(t.listTexts(read.isQuoted))
-	t.keywords, t.texts = t.addDomainSpellings(t.keywords), t.addDomainSpellings(t.texts)
+	t.keywords, t.texts = t.addDomainSpellings(t.addHyphenSpellings(t.keywords)), t.addDomainSpellings(t.texts)
+	for index, text := range t.texts {
+		// A * extends no word across a separator, so PO-* does not match "possible".
+		t.texts[index].isPrefix = text.isPrefix && (t.grammar < Grammar7 || !text.endsWithSeparator())
+	}
 	t.wildcardIndex = -1
 	t.hasWord = t.hasWord || (t.field != "" && t.isPrefix && t.text == "")
 }

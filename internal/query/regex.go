@@ -103,7 +103,7 @@ func (p *parser) parseRegex(current scope, start int) (node, error) {
 	parsed := &term{selector: current.selector, valueOffset: start, isNegated: current.isNegated}
 	parsed.literal = literal{text: formatRegex(pattern), hasWord: true, wildcardIndex: -1}
 	parsed.regex, parsed.grammar = pattern, p.grammar
-	p.terms, p.needsGrammar6 = append(p.terms, parsed), true
+	p.terms = append(p.terms, parsed)
 	p.markBuiltinName(parsed)
 	return node{kind: KindPredicate, term: parsed}, nil
 }

@@ -22,19 +22,17 @@ var (
 
 // markBuiltinName records which of grammar6Fields parsed names.
 func (p *parser) markBuiltinName(parsed *term) {
-	if !p.acceptsGrammar6() || parsed.field == "" {
+	if p.grammar < Grammar6 || parsed.field == "" {
 		return
 	}
 	if index := grammar6Fields.resolveName(parsed.field); index >= 0 {
-		parsed.builtinName, p.needsGrammar6 = grammar6Fields[index].Name, true
+		parsed.builtinName = grammar6Fields[index].Name
 	}
 }
 
-func (p *parser) acceptsGrammar6() bool { return p.isNewQuery || p.grammar >= Grammar6 }
-
 // ForSource returns q for the source with this name. Without it, source: and sample: match no row.
 func (q *Query) ForSource(name string) *Query {
-	if q.grammar < Grammar6 {
+	if !q.hasBuiltinName {
 		return q
 	}
 	named := *q
@@ -44,7 +42,7 @@ func (q *Query) ForSource(name string) *Query {
 
 // GetSourceKey returns a value that is equal for two sources only if q binds to equal schemas of theirs in the same way.
 func (q *Query) GetSourceKey(name string) string {
-	if q.grammar < Grammar6 {
+	if !q.hasBuiltinName {
 		return ""
 	}
 	var key []byte

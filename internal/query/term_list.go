@@ -12,9 +12,10 @@ const TimesMember = "alternative_times"
 // WithTerms returns the query of a term report: q AND a KindTermList of terms. Its GetText is still that of q.
 func (q *Query) WithTerms(terms []*Query) *Query {
 	extended := *q
-	extended.grammar, extended.listedTerms = Grammar6, terms
+	extended.grammar, extended.listedTerms = max(q.grammar, Grammar6), terms
 	extended.notes = slices.Clone(q.notes)
 	for _, listed := range terms {
+		extended.hasBuiltinName = extended.hasBuiltinName || listed.hasBuiltinName
 		for _, note := range listed.notes {
 			extended.notes = appendDistinct(extended.notes, note)
 		}

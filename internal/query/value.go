@@ -176,7 +176,6 @@ func (p *parser) addTerm(current scope, read value) (*term, error) {
 	parsed.grammar = p.grammar
 	parsed.addReadings(read)
 	p.markBuiltinName(parsed)
-	p.needsGrammar4 = p.needsGrammar4 || parsed.isMessageID() || parsed.sequence != nil || parsed.hasGrammar4Spelling
 	parsed.isSignAmbiguous = p.isNewQuery && !read.isQuoted && p.hasAmbiguousSign(parsed)
 	if parsed.field == "" && !parsed.hasWord {
 		return nil, p.fail(read.offset, noWordMessage, read.text)

@@ -173,7 +173,7 @@ func isMergeable(filter query.Filter) bool {
 // canMerge reports whether one node can test the OR of two mergeable predicates.
 func canMerge(a, b *query.Predicate) bool {
 	isSpecial := func(operator query.Operator) bool {
-		return operator == query.OpPattern || operator == query.OpIdentical
+		return operator == query.OpPattern || operator == query.OpIdentical || operator == query.OpLogin
 	}
 	return a.Field == b.Field && a.Type == b.Type && a.IsLenient == b.IsLenient && a.IgnoresAccents == b.IgnoresAccents &&
 		(a.Operator == b.Operator || (!isSpecial(a.Operator) && !isSpecial(b.Operator)))
@@ -235,6 +235,8 @@ func (c *compiler) compileKeywords(predicates []*query.Predicate) node {
 	compiled := &scalarNode{field: predicates[0].Field, test: newKeywordTest(predicates, &c.normalizer)}
 	if compiled.field == query.UnsearchablePartsField {
 		compiled.test = ignoreMarks(compiled.test)
+	} else if predicates[0].Operator == query.OpLogin {
+		compiled.unknownCause, c.hasAddressCondition = causeSeveralReadings, true
 	} else if hasAddressCondition(predicates) {
 		compiled.test, compiled.isAddressCondition = acceptUnreadableAddresses(compiled.test), true
 		c.hasAddressCondition = true

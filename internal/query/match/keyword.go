@@ -18,6 +18,8 @@ func newKeywordTest(predicates []*query.Predicate, buffers *normalizer) scalarTe
 	switch predicates[0].Operator {
 	case query.OpIdentical:
 		test = newIdentityTest(predicates)
+	case query.OpLogin:
+		return newLoginTest(predicates, buffers)
 	case query.OpPattern:
 		test = newGlobTest(predicates, buffers)
 	default:

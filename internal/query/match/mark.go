@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -88,7 +89,7 @@ func appendMarks(marks []string, root node, state *evaluation) []string {
 		if typed.isAddressCondition {
 			return append(marks, formatMark(typed.field, causeUnreadableAddress))
 		}
-		return append(marks, formatMark(typed.field, causeUnreadableValue))
+		return append(marks, formatMark(typed.field, cmp.Or(typed.unknownCause, causeUnreadableValue)))
 	}
 	for _, operand := range operands {
 		marks = appendMarks(marks, operand, state)

@@ -22,6 +22,8 @@ type scalarNode struct {
 	test                scalarTest
 	readsUnparsedValues bool
 	isAddressCondition  bool
+	// unknownCause replaces causeUnreadableValue in a mark.
+	unknownCause string
 }
 
 func (n *scalarNode) evaluate(state *evaluation) truthValue {

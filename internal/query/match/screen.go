@@ -82,7 +82,7 @@ func (s *Screen) compilePredicate(predicate query.Predicate, buffers *normalizer
 	// A keyword that equals or starts with a value also has its words.
 	operator, isKnown := map[query.Operator]query.Operator{
 		query.OpMatch: query.OpMatch, query.OpMatchPrefix: query.OpMatchPrefix,
-		query.OpEqual: query.OpMatch, query.OpPrefix: query.OpMatchPrefix,
+		query.OpEqual: query.OpMatch, query.OpLogin: query.OpMatch, query.OpPrefix: query.OpMatchPrefix,
 	}[predicate.Operator]
 	if !isKnown || predicate.Type != query.Text && predicate.Type != query.Keyword || predicate.ReadsMarkup || predicate.Field == query.IDField {
 		return screenNode{}

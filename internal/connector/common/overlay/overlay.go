@@ -33,15 +33,13 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 	if len(settings.Constants)+len(settings.Aliases)+len(settings.Participants) == 0 {
 		return inner, nil
 	}
-	c := &connector{
-		Connector: inner, capabilities: inner.Capabilities(),
-		targetByAlias: settings.Aliases, aliases: slices.Sorted(maps.Keys(settings.Aliases)),
-	}
+	c := &connector{Connector: inner, capabilities: inner.Capabilities()}
 	var err error
-	c.capabilities.Schema, err = extendSchema(settings, c.capabilities.Schema)
+	c.capabilities.Schema, c.targetByAlias, err = extendSchema(settings, c.capabilities.Schema)
 	if err != nil {
 		return nil, err
 	}
+	c.aliases = slices.Sorted(maps.Keys(c.targetByAlias))
 	var builder record.Builder
 	builder.Reset("")
 	for _, name := range slices.Sorted(maps.Keys(settings.Constants)) {

@@ -52,6 +52,9 @@ func (s *Selection) describe() Review {
 	digest := sha256.New()
 	encoder := newJSONEncoder(digest)
 	for _, reference := range s.Rows {
+		if s.reviewByRow[reference].hasNestedUIDValidity { // The exports of version 0.7.0 have a hash without it.
+			reference.UIDValidity = 0
+		}
 		_ = encoder.Encode(reference) // A hash accepts every write.
 	}
 	return Review{Tag: s.Tag, RowCount: len(s.Rows), SHA256: hex.EncodeToString(digest.Sum(nil))}
@@ -63,13 +66,15 @@ type selectionCopier struct {
 	// mutex guards the exporter and pending, which holds by source and id the rows that the output lacks.
 	mutex   sync.Mutex
 	pending map[string]map[string][]api.RecordReference
+	// changedFieldByRow has, for a pending row whose id has come with other content, a field that differs. mutex guards it too.
+	changedFieldByRow map[api.RecordReference]string
 }
 
 func (e *exporter) copySelectedRows(ctx context.Context) error {
 	if err := e.prepareLedger(ctx, nil); err != nil {
 		return err
 	}
-	c := &selectionCopier{exporter: e, pending: map[string]map[string][]api.RecordReference{}}
+	c := &selectionCopier{exporter: e, pending: map[string]map[string][]api.RecordReference{}, changedFieldByRow: map[api.RecordReference]string{}}
 	summary := new(api.ExportSummary)
 	for _, reference := range e.Selection.Rows {
 		if c.pending[reference.Source] == nil {
@@ -85,6 +90,9 @@ func (e *exporter) copySelectedRows(ctx context.Context) error {
 		c.takePending(row.RecordReference)
 	}
 	e.state.MissingRows = nil
+	if err := c.omitConflicts(); err != nil {
+		return err
+	}
 	lookups, lookupContext := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookupCount)
 	for _, source := range summary.Sources {
@@ -97,6 +105,22 @@ func (e *exporter) copySelectedRows(ctx context.Context) error {
 	}
 	slices.SortFunc(e.state.MissingRows, func(a, b MissingRow) int { return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.ID, b.ID)) })
 	return c.writeBatch(&client.Batch{Summary: summary})
+}
+
+// omitConflicts fails if reviewers disagree on a pending row, or with AllowIncomplete records it as missing.
+func (c *selectionCopier) omitConflicts() error {
+	var conflicts []api.RecordReference
+	for _, reference := range c.Selection.Rows {
+		if c.Selection.reviewByRow[reference].hasConflict && c.takePending(reference) {
+			conflicts = append(conflicts, reference)
+		}
+	}
+	if len(conflicts) > 0 && !c.Request.AllowIncomplete {
+		return fmt.Errorf("rows with the tag %q that also have the tag %q: %d, such as id %.200q of source %s; decide on them and remove that tag, "+
+			"or add --allow-incomplete to leave them out", c.Selection.Tag, conflictTag, len(conflicts), conflicts[0].ID, conflicts[0].Source)
+	}
+	c.addMissingRows(conflicts, fmt.Sprintf("the row still has the tag %q", conflictTag))
+	return nil
 }
 
 func (e *exporter) describeSelectedSource(name string) api.ExportedSource {
@@ -117,6 +141,22 @@ func (c *selectionCopier) takePending(row api.RecordReference) bool {
 		c.pending[row.Source][row.ID] = slices.Delete(references, index, index+1)
 	}
 	return index >= 0
+}
+
+// takeReviewedRow is takePending for a row of the source, which must also be the version that was reviewed.
+func (c *selectionCopier) takeReviewedRow(row *api.Row) bool {
+	present := row.GetReference()
+	for _, reference := range c.pending[row.Source][row.ID] {
+		if !isSameRow(reference, present) {
+			continue
+		}
+		name := c.Selection.reviewByRow[reference].hashes.findChangedField(row)
+		if name == "" {
+			return c.takePending(reference)
+		}
+		c.changedFieldByRow[reference] = name
+	}
+	return false
 }
 
 // listPending returns those of ids that the output lacks.
@@ -229,7 +269,7 @@ func (c *selectionCopier) copyRecords(ctx context.Context, references []api.Reco
 func (c *selectionCopier) writeBatch(batch *client.Batch) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	batch.Rows = slices.DeleteFunc(batch.Rows, func(row api.Row) bool { return !c.takePending(row.GetReference()) })
+	batch.Rows = slices.DeleteFunc(batch.Rows, func(row api.Row) bool { return !c.takeReviewedRow(&row) })
 	for index := range batch.Rows {
 		batch.Rows[index].MayRepeat = false
 	}
@@ -247,6 +287,10 @@ func (c *selectionCopier) addMissingRows(references []api.RecordReference, reaso
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, reference := range references {
-		c.state.MissingRows = append(c.state.MissingRows, MissingRow{RecordReference: reference, Reason: reason})
+		missing := MissingRow{RecordReference: reference, Reason: reason}
+		if name := c.changedFieldByRow[reference]; name != "" {
+			missing.Reason = fmt.Sprintf("the row with this id has another %.100s than the one that was reviewed; review it again", name)
+		}
+		c.state.MissingRows = append(c.state.MissingRows, missing)
 	}
 }

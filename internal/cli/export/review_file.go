@@ -20,7 +20,11 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/suggest"
 )
 
-const maxReviewLineBytes = 1 << 20
+const (
+	maxReviewLineBytes = 1 << 20
+	// conflictTag is what the web page adds to a row that two reviewers have tagged differently.
+	conflictTag = "conflict"
+)
 
 // Selection holds the rows of a review file that have one tag.
 type Selection struct {
@@ -29,11 +33,55 @@ type Selection struct {
 	Rows []api.RecordReference
 	// SimilarTags lists the tags of the file that differ from Tag only in letter case.
 	SimilarTags []string
+	// reviewByRow omits the rows whose rowReview is the zero value.
+	reviewByRow map[api.RecordReference]rowReview
+}
+
+// rowReview is what the line of a row says besides its reference.
+type rowReview struct {
+	hashes fieldHashes
+	// hasConflict is true if the row has conflictTag beside the selected tag.
+	hasConflict bool
+	// hasNestedUIDValidity is true if the line has the UIDVALIDITY only in its fields, as a line of an export does.
+	hasNestedUIDValidity bool
 }
 
 type reviewEntry struct {
 	api.RecordReference
 	Tags []string `json:"tags"`
+	// Fields is nil once adoptFields has run.
+	Fields json.RawMessage `json:"fields"`
+	Hashes fieldHashes     `json:"field_hashes"`
+
+	hasNestedUIDValidity bool
+}
+
+// adoptFields keeps what identifies the row in Fields, and the hashes of the others.
+func (e *reviewEntry) adoptFields() {
+	if e.UIDValidity == 0 {
+		e.UIDValidity = (&api.Row{Fields: e.Fields}).GetUIDValidity()
+		e.hasNestedUIDValidity = e.UIDValidity != 0
+	}
+	if e.Hashes == nil {
+		e.Hashes = hashFields(e.ID, decodeFields(e.Fields))
+	}
+	e.Fields = nil
+}
+
+func (e *reviewEntry) hasTag(tag string) bool {
+	return slices.ContainsFunc(e.Tags, func(name string) bool { return normalizeTag(name) == tag })
+}
+
+func (s *Selection) addRow(entry *reviewEntry) {
+	s.Rows = append(s.Rows, entry.RecordReference)
+	review := rowReview{hashes: entry.Hashes, hasConflict: s.Tag != conflictTag && entry.hasTag(conflictTag), hasNestedUIDValidity: entry.hasNestedUIDValidity}
+	if review.hashes == nil && !review.hasConflict {
+		return
+	}
+	if s.reviewByRow == nil {
+		s.reviewByRow = map[api.RecordReference]rowReview{}
+	}
+	s.reviewByRow[entry.RecordReference] = review
 }
 
 // ReadSelection reads the review file at path. It is an error if no row has tag.
@@ -52,8 +100,8 @@ func ReadSelection(path, tag string) (*Selection, error) {
 		for _, name := range entry.Tags {
 			isUsedTag[normalizeTag(name)] = true
 		}
-		if slices.ContainsFunc(entry.Tags, func(name string) bool { return normalizeTag(name) == selection.Tag }) {
-			selection.Rows = append(selection.Rows, entry.RecordReference)
+		if entry.hasTag(selection.Tag) {
+			selection.addRow(&entry)
 		}
 	}
 	tags := slices.Sorted(maps.Keys(isUsedTag))
@@ -113,6 +161,7 @@ func parseReviewLine(line string) (entries []reviewEntry, _ error) {
 		if entry.Source == "" || entry.ID == "" {
 			return nil, errors.New("source or id is missing; " + expectedForm)
 		}
+		entry.adoptFields()
 		entries, line = append(entries, entry), strings.TrimLeft(line[decoder.InputOffset():], "\uFEFF \t\r")
 	}
 	return entries, nil

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { listNameSuggestions } from "../../static/assets/model/completion.js";
 import { splitQuery } from "../../static/assets/model/query-text.js";
@@ -105,4 +106,22 @@ test("a completed name is quoted, and the box hides the definitions of people", 
 test("an expression is marked unless it could backtrack exponentially", () => {
   assert.deepEqual(compileRegex("de\\d{2}( ?\\d{4}){2}")("to DE89 3704 0044."), [[3, 17]]);
   for (const pattern of ["(a+)+$", "(a|a)*$", "(?P<x>a)"]) assert.deepEqual(compileRegex(pattern)("aaa"), []);
+});
+
+test("a tag keeps the hashes by which the export command recognizes the reviewed version", async () => {
+  const path = new URL("../../../internal/cli/export/testdata/field_hashes.json", import.meta.url);
+  const { field_hashes, ...row } = JSON.parse(readFileSync(path, "utf8"));
+  const store = await openTagStore();
+  store.setTag({ source: row.source, id: row.id }, "hot", true, row);
+  store.setNote({ source: row.source, id: row.id }, "a note");
+  assert.deepEqual(JSON.parse((await store.formatFile())[0]).field_hashes, field_hashes);
+});
+
+test("a line that was made from an export tags no mail of another UIDVALIDITY", async () => {
+  const store = await openTagStore();
+  await store.mergeFile(parseReviewFile(JSON.stringify({ ...ROW, tags: ["hot"], fields: { uid_validity: 7 } })));
+  assert.deepEqual(
+    [7, 8].map((uid_validity) => store.getEntry({ ...ROW, uid_validity }).tags),
+    [["hot"], []],
+  );
 });

@@ -2,8 +2,9 @@
 
 /**
  * @typedef {import("./address.js").RecordReference} RecordReference
- * @typedef {RecordReference & {tags: string[], note?: string, revisions?: string[]}} ReviewEntry revisions names the edits
- *   that have led to the entry, the last one last. Members of other programs are kept.
+ * @typedef {RecordReference & {tags: string[], note?: string, revisions?: string[], field_hashes?: Record<string, string>}}
+ *   ReviewEntry revisions names the edits that have led to the entry, the last one last. field_hashes describes the row as
+ *   it was when a tag last changed. Members of other programs are kept.
  */
 
 export const CONFLICT_TAG = "conflict";
@@ -32,6 +33,8 @@ function parseLine(line) {
     const [tags, note, revisions] = [entry.tags ?? [], entry.note ?? "", entry.revisions ?? []];
     const hasKey = isStringArray([entry.source, entry.id]) && entry.source && entry.id;
     const isValid = hasKey && isStringArray(tags) && isStringArray([note]) && isStringArray(revisions);
+    // A line that was made from an export has the UIDVALIDITY among its fields.
+    if (typeof entry.fields?.uid_validity === "number") entry.uid_validity ||= entry.fields.uid_validity;
     return isValid ? { ...entry, tags: [...new Set(tags.map(normalizeTag))].filter(Boolean), note } : undefined;
   } catch {
     return undefined;

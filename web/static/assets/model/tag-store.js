@@ -1,3 +1,4 @@
+import { hashFields } from "./field-hashes.js";
 import { addRevision, mergeEntries, normalizeTag } from "./review-file.js";
 
 /**
@@ -146,14 +147,16 @@ export class TagStore {
    * @param {RecordReference} reference
    * @param {string} typedTag It stands for an existing tag that differs only in letter case.
    * @param {boolean} isSet
+   * @param {Api.Row} [shownRow] The version of the row on which the user has decided.
    */
-  setTag(reference, typedTag, isSet) {
+  setTag(reference, typedTag, isSet, shownRow) {
     const name = normalizeTag(typedTag);
     const similar = this.listTags().find((known) => known.toLowerCase() === name.toLowerCase());
     const [tag, entry] = [this.#tags.has(name) ? name : (similar ?? name), this.getEntry(reference)];
     if (!tag || entry.tags.includes(tag) === isSet) return;
     const tags = isSet ? [...entry.tags, tag] : entry.tags.filter((other) => other !== tag);
-    void this.#writeChange({ entries: [addRevision({ ...entry, tags }, entry)] });
+    const version = shownRow && { field_hashes: hashFields(shownRow) };
+    void this.#writeChange({ entries: [addRevision({ ...entry, tags, ...version }, entry)] });
   }
 
   /**

@@ -102,7 +102,7 @@ export class ResultList {
     const row = this.#detailPane.row ?? this.#groups[this.#selectedIndex]?.rows[0];
     const [store, tag] = [this.#tagStore, this.#tagStore.listTags()[tagIndex]];
     if (!row || !tag || !store.isOpen) return;
-    store.setTag(getReference(row), tag, !store.getEntry(getReference(row)).tags.includes(tag));
+    store.setTag(getReference(row), tag, !store.getEntry(getReference(row)).tags.includes(tag), row);
   }
 
   /**

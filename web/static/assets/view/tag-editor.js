@@ -19,6 +19,8 @@ export class TagEditor {
 
   /** @type {import("../model/address.js").RecordReference | undefined} */
   #reference;
+  /** @type {Api.Row | undefined} */
+  #row;
   /** @type {ReturnType<typeof setTimeout> | undefined} Set while the note has text that the store lacks. */
   #noteTimer;
   #store;
@@ -28,7 +30,7 @@ export class TagEditor {
     this.#store = store;
     this.#form.onsubmit = (event) => {
       event.preventDefault();
-      if (this.#reference) store.setTag(this.#reference, this.#newTag.value, true);
+      if (this.#reference) store.setTag(this.#reference, this.#newTag.value, true, this.#row);
       this.#newTag.value = "";
     };
     this.#note.oninput = () => {
@@ -53,7 +55,7 @@ export class TagEditor {
   showRow(row) {
     const reference = getReference(row);
     if (JSON.stringify(reference) !== JSON.stringify(this.#reference)) this.#saveNote();
-    this.#reference = reference;
+    [this.#reference, this.#row] = [reference, row];
     const [entry, tags] = [this.#store.getEntry(reference), this.#store.listTags()];
     this.element.hidden = !this.#store.isOpen;
     if (this.#noteTimer === undefined && this.#note.value !== (entry.note ?? "")) this.#note.value = entry.note ?? "";
@@ -67,7 +69,7 @@ export class TagEditor {
         className: "chip",
         title: index < 9 ? `Tag (${index + 1})` : "",
         ariaPressed: String(isSet),
-        onclick: () => this.#store.setTag(reference, tag, !isSet),
+        onclick: () => this.#store.setTag(reference, tag, !isSet, row),
       });
     });
   }

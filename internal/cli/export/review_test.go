@@ -1,0 +1,99 @@
+package export
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+)
+
+func (f *fixture) selectRows(review, tag string) {
+	selection, err := readSelectionOf(f.T, review, tag)
+	require.NoError(f, err)
+	f.Selection, f.Request.Query = selection, ""
+}
+
+func TestReviewExportsOnlyTheRowThatWasReviewed(t *testing.T) {
+	const (
+		mail        = `{"time":"2024-03-01T08:00:00Z","uid_validity":7,"message_id":"a","subject":"fee","text":"body"}`
+		mailWithout = `{"time":"2024-03-01T08:00:00Z","uid_validity":7,"subject":"fee"}`
+		file        = `{"key":"0","size":5,"time":"2019-01-01T00:00:00Z","upload_time":"2024-03-01T08:00:00.25Z","text":"kickback"}`
+		ticket      = `{"title":"fee","comments":[],"amount":1.50,"attachment_text":["kickback"],"matched_attachments":["a.pdf"]}`
+	)
+	longText := strings.Repeat("filler ", 100)
+	for _, scenario := range []struct{ reviewed, present, expectedReason string }{
+		{mail, strings.Replace(mail, "body", "read better", 1), ""},
+		{mail, strings.Replace(mail, ":7", ":8", 1), "no longer has"},
+		{mail, strings.Replace(mail, `"a"`, `"b"`, 1), "another message_id"},
+		{mail, mailWithout, "another message_id"},
+		{mailWithout, mail, "another message_id"},
+		{mailWithout, mailWithout, ""},
+		{mailWithout, strings.Replace(mailWithout, "fee", "privileged", 1), "another subject"},
+		{`{"uid_validity":7}`, mail, ""},
+		{file, `{"key":"0","size":5,"time":"2024-03-01T08:00:00Z"}`, ""},
+		{file, `{"key":"0","size":6,"time":"2024-03-01T08:00:00Z"}`, "another size"},
+		{file, `{"key":"0","size":5,"time":"2024-03-02T08:00:00Z"}`, "another time"},
+		{ticket, `{"title":"fee","comments":null,"amount":1.5,"matched_attachments":["b.pdf"],"custodian":"dana"}`, ""},
+		{ticket, `{"title":"fee","comments":["privileged"]}`, "another comments"},
+		{`{"text":"filler","truncated":true}`, `{"text":"` + longText + `"}`, ""},
+		{`{"text":"filler"}`, `{"text":"` + longText + `"}`, "another text"},
+	} {
+		hashes, err := json.Marshal(hashFields("0", decodeFields([]byte(scenario.reviewed))))
+		require.NoError(t, err)
+		uidValidity := (&api.Row{Fields: []byte(scenario.reviewed)}).GetUIDValidity()
+		for _, members := range []string{`"fields":` + scenario.reviewed, fmt.Sprintf(`"uid_validity":%d,"field_hashes":%s`, uidValidity, hashes)} {
+			f := newFixture(t, "rows.jsonl", 1)
+			f.handler.Rows[0].Fields = json.RawMessage(scenario.present)
+			f.selectRows(`{"tags":["hot"],"source":"mail","id":"0",`+members+`}`, "hot")
+			manifest := f.runExport()
+			require.Equal(t, scenario.expectedReason == "", manifest.Complete, scenario)
+			if scenario.expectedReason != "" {
+				assert.Zero(t, manifest.RowCount, scenario)
+				assert.Contains(t, manifest.MissingRows[0].Reason, scenario.expectedReason, scenario)
+			}
+		}
+	}
+}
+
+func TestReviewSelectsAmongRowsThatShareAnID(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 2)
+	f.handler.Rows[1].ID = "0"
+	f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":{"subject":"Invoice 1"}}`, "hot")
+	assert.True(t, f.runExport().Complete)
+	assert.Contains(t, string(f.readFiles()[f.OutputPath]), "Invoice 1")
+}
+
+func TestRowThatIsStillInConflictIsNotExported(t *testing.T) {
+	const review = `{"source":"mail","id":"0","tags":["hot"]}{"source":"mail","id":"1","tags":["hot","privileged","conflict"]}`
+	for _, fileName := range []string{"rows.jsonl", "VOL1.dat"} {
+		f := newFixtureOfFormat(t, fileName, 2)
+		f.selectRows(review, "hot")
+		f.requireFailure(`also have the tag "conflict": 1, such as id "1" of source mail`)
+		assert.Empty(t, f.readFiles())
+		f.Request.AllowIncomplete = true
+		manifest := f.runExport()
+		assert.EqualValues(t, 1, manifest.RowCount)
+		require.Len(t, manifest.MissingRows, 1)
+		assert.Contains(t, manifest.MissingRows[0].Reason, "conflict")
+	}
+	f := newFixture(t, "rows.jsonl", 2)
+	f.selectRows(review, "conflict")
+	assert.True(t, f.runExport().Complete)
+}
+
+func TestFieldHashesEqualThoseOfTheWebPage(t *testing.T) {
+	content, err := os.ReadFile("testdata/field_hashes.json")
+	require.NoError(t, err)
+	var sample struct {
+		api.Row
+		Hashes fieldHashes `json:"field_hashes"`
+	}
+	require.NoError(t, json.Unmarshal(content, &sample))
+	assert.Equal(t, sample.Hashes, hashFields(sample.ID, decodeFields(sample.Fields)))
+}

@@ -1,0 +1,119 @@
+package export
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+// An id can pass to another record, and a record can be edited. A line of a review therefore says what its reviewer saw, as the row's
+// fields or as their hashes. web/static/assets/model/field-hashes.js computes the same hashes, and both are tested on
+// testdata/field_hashes.json.
+
+const (
+	fieldHashBytes = 6
+	// maxUncutValueBytes bounds the values that are whole also in a truncated row.
+	maxUncutValueBytes = 256
+	uploadTimeField    = "upload_time"
+)
+
+var (
+	// fractionPattern matches the fraction of a time, which a source's listing and its lookup of one row can state differently.
+	fractionPattern = regexp.MustCompile(`(:\d\d)\.\d+Z$`)
+	// queryDependentFields describe how a query has read a row, and not the record.
+	queryDependentFields = []string{
+		email.FieldAttachmentText, email.FieldMatchedAttachments, query.UnsearchablePartsField, query.UnsearchedFieldsMember, truncatedField,
+	}
+)
+
+// fieldHashes maps the name of each field of a row to the hash of its value.
+type fieldHashes map[string]string
+
+// appendLeaves appends each scalar of a decoded JSON value and a zero byte, with the keys of an object in sorted order.
+func appendLeaves(text []byte, value any) []byte {
+	switch value := value.(type) {
+	case nil:
+	case []any:
+		for _, element := range value {
+			text = appendLeaves(text, element)
+		}
+	case map[string]any:
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			text = appendLeaves(appendLeaves(text, key), value[key])
+		}
+	case string:
+		if value != "" {
+			text = append(append(text, fractionPattern.ReplaceAllString(value, "${1}Z")...), 0)
+		}
+	default:
+		encoded, _ := json.Marshal(value) // A decoded number or boolean is valid, and has the text that JavaScript gives it.
+		text = append(append(text, encoded...), 0)
+	}
+	return text
+}
+
+// hashValue is salted with the id of the row, so that equal values of two rows cannot be recognized.
+func hashValue(id string, value any) string {
+	digest := sha256.Sum256(appendLeaves(append([]byte(id), 0), value))
+	return hex.EncodeToString(digest[:fieldHashBytes])
+}
+
+// decodeFields omits what it cannot decode, such as a number beyond the range of a float.
+func decodeFields(fields json.RawMessage) (valueByName map[string]any) {
+	_ = json.Unmarshal(fields, &valueByName)
+	return valueByName
+}
+
+// hashFields returns nil if there is no field.
+func hashFields(id string, valueByName map[string]any) (hashes fieldHashes) {
+	if len(valueByName) > 0 {
+		hashes = fieldHashes{}
+	}
+	for name, value := range valueByName {
+		hashes[name] = hashValue(id, value)
+	}
+	return hashes
+}
+
+// findChangedField returns a field by which row is not the one that h describes, or "". h may be nil or lack fields.
+func (h fieldHashes) findChangedField(row *api.Row) string {
+	if len(h) == 0 {
+		return ""
+	}
+	present := decodeFields(row.Fields)
+	emptyHash := hashValue(row.ID, nil)
+	reviewed, names := maps.Clone(h), slices.Sorted(maps.Keys(present))
+	switch {
+	case row.GetUIDValidity() != 0: // A mail never changes, and these fields are those of messageIdentity.
+		if reviewed[client.MessageIDField] == "" && reviewed["time"] != "" {
+			reviewed[client.MessageIDField] = emptyHash
+		}
+		if names = []string{client.MessageIDField}; hashValue(row.ID, present[client.MessageIDField]) == emptyHash {
+			names = append(names, "time", "subject")
+		}
+	case present["key"] == row.ID && present["size"] != nil: // The text and the time of a file depend on the query.
+		if names = []string{"size", "time"}; reviewed[uploadTimeField] != "" {
+			reviewed["time"] = reviewed[uploadTimeField]
+		}
+	default: // A query by id reads the least, so a value that it lacks proves no change.
+		isCut := present[truncatedField] == true || reviewed[truncatedField] == hashValue(row.ID, true)
+		names = slices.DeleteFunc(names, func(name string) bool {
+			byteCount := len(appendLeaves(nil, present[name]))
+			return byteCount == 0 || isCut && byteCount > maxUncutValueBytes || slices.Contains(queryDependentFields, name)
+		})
+	}
+	for _, name := range names {
+		if reviewed[name] != "" && reviewed[name] != hashValue(row.ID, present[name]) {
+			return name
+		}
+	}
+	return ""
+}

@@ -200,6 +200,8 @@ func TestScanBeyondTheDownloadBudgetIsRefused(t *testing.T) {
 			messages[index] += strings.Repeat("a line of text to fill the body\r\n", 3000)
 		}
 		server.WriteMaildir(server.Username, "Alle", messages)
+		server.WriteMaildir(server.Username, "Papierkorb", nil)
+		server.WriteMaildir(server.Username, "Spam", nil)
 		entry := server.FormatEntry("*") + "max_daily_download_bytes: 6MB"
 		_, err := openBothPaths(t, entry)[path].Search(t.Context(), engine.Caller{}, &api.SearchRequest{Query: "okapi"})
 		require.NoError(t, err, path)

@@ -207,7 +207,7 @@ func (w *openedWalk) countHits(ctx context.Context, index int, definition *strea
 	if !state.HasRemainingRows() && hasRowCount && !definition.IsFiltered && !w.token.State.IsRepositioned {
 		entry.Hits = &api.HitCount{Count: state.RowCount} // The source may have changed since, or have been read twice.
 	}
-	counter, canCount := source.As[source.Counter](definition.Connector)
+	counter, canCount := site.FindCounter(definition, site.CountMatches)
 	hasResidual := entry.EngineFilter != ""
 	if !canCount || hasResidual && (definition.CursorType != source.CursorKeyset || definition.Capabilities.OpaqueRowCursors) {
 		return

@@ -20,6 +20,6 @@ func (w *openedWalk) lacksGuard(index int, bound *boundSource) bool {
 	lacksScope := planned.ScopeHash == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
 	lacksFormat := capabilities.ReportsStreamFormat && !capabilities.MayOmitStreamFormat &&
 		state.StreamFormat == 0 && state.RowCount > 0
-	return !planned.PinsSettings() || lacksScope || lacksFormat ||
+	return !planned.PinsSettings() || lacksScope || lacksFormat || walkPlan.UsesContract && walkPlan.LacksLaterSettings(index, capabilities) ||
 		walkPlan.FindMissingLimits(index, bound.Connector, capabilities.FileLimit) != plan.ContentLimits{}
 }

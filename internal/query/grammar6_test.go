@@ -57,9 +57,7 @@ func TestGrammar6BindsEquallyAfterAToken(t *testing.T) {
 		filter := stored.ForSource("mail-de").Bind(stored.SelectFields(matterSchema))
 		assert.Equal(t, expected, filter.String(), text)
 		assert.Equal(t, parsed.ForSource("mail-de").Bind(matterSchema), filter, text)
-		decoded, err := DecodeGatewayFilter(filter.AppendJSON(nil), matterSchema)
-		require.NoError(t, err, text)
-		assert.Equal(t, string(filter.AppendJSON(nil)), string(decoded.AppendJSON(nil)), text)
+		assert.Equal(t, filter, mustTransfer(t, parsed).ForSource("mail-de").Bind(matterSchema), text)
 	}
 }
 
@@ -113,14 +111,7 @@ func TestTermListPushesItsUnionAndStaysInTheResidual(t *testing.T) {
 	assert.Equal(t, []string{"custodian", "text"}, residual.ListFields())
 	assert.Equal(t, KindFalse, residual.AssumeValues(func(name string) bool { return name == "text" }, false).Kind)
 
-	encoded := filter.AppendJSON(nil)
-	decoded, err := DecodeGatewayFilter(encoded, matterSchema)
-	require.NoError(t, err)
-	assert.Equal(t, encoded, decoded.AppendJSON(nil))
-	for _, invalid := range []string{`{"not":{"terms":[null,null]}}`, `{"or":[{"terms":[null,null]}]}`, `{"terms":[null]}`} {
-		_, err = DecodeGatewayFilter([]byte(invalid), matterSchema)
-		require.Error(t, err, invalid)
-	}
+	assert.Equal(t, filter, mustTransfer(t, report).Bind(matterSchema))
 }
 
 func FuzzGrammar6(f *testing.F) {
@@ -136,7 +127,6 @@ func FuzzGrammar6(f *testing.F) {
 		require.NoError(t, err)
 		filter := parsed.ForSource("tickets").Bind(matterSchema)
 		require.Equal(t, filter, stored.ForSource("tickets").Bind(matterSchema))
-		_, err = DecodeGatewayFilter(filter.AppendJSON(nil), matterSchema)
-		require.NoError(t, err)
+		require.NoError(t, filter.Validate())
 	})
 }

@@ -22,7 +22,7 @@ var operatorsByType = map[FieldType][]Operator{
 }
 
 // AppendJSON appends f in the native source protocol: null for KindTrue, and an empty "or" for KindFalse.
-// Only a gateway accepts a predicate with a Superset or with IsLenientAtSource.
+// The result is exact only for a pushed filter without IsLenientAtSource. The stream formats in tokens depend on it.
 func (f Filter) AppendJSON(buffer []byte) []byte {
 	switch f.Kind {
 	case KindTrue:
@@ -50,9 +50,7 @@ func (f Filter) AppendJSON(buffer []byte) []byte {
 func (p *Predicate) appendJSON(buffer []byte) []byte {
 	buffer = record.AppendString(append(buffer, `{"field":`...), p.Field)
 	buffer = record.AppendString(append(buffer, `,"op":`...), string(p.Operator))
-	if p.Superset != nil {
-		buffer = p.appendExtension(buffer)
-	} else if p.IsLenientAtSource {
+	if p.IsLenientAtSource && p.Superset == nil {
 		buffer = append(buffer, `,"lenient":true`...)
 	}
 	buffer = append(buffer, `,"value":`...)
@@ -70,20 +68,10 @@ type jsonFilter struct {
 	Field    string        `json:"field"`
 	Operator Operator      `json:"op"`
 	Value    any           `json:"value"`
-
-	Terms             []*jsonFilter  `json:"terms"`
-	Extension         *jsonExtension `json:"extension"`
-	IsLenientAtSource bool           `json:"lenient"`
 }
 
 // filterDecoder converts filters over schema.
-type filterDecoder struct {
-	schema Schema
-	// acceptsExtensions permits predicates with a Superset, and acceptsWordSearch the operators of TraitWordSearch.
-	acceptsExtensions, acceptsWordSearch bool
-	// acceptsTermList is true for the conjuncts of a filter with extensions.
-	acceptsTermList bool
-}
+type filterDecoder struct{ schema Schema }
 
 // DecodeFilter is the inverse of AppendJSON. Empty data is KindTrue. Its errors never hold a predicate's value.
 func DecodeFilter(data []byte, schema Schema) (Filter, error) {
@@ -115,12 +103,9 @@ func (d filterDecoder) convertFilter(j *jsonFilter, depth int) (Filter, error) {
 		return Filter{}, fmt.Errorf("filter nesting exceeds %d levels", maxFilterDepth)
 	case j.countForms() != 1:
 		return Filter{}, errors.New(`filter must have exactly one of "and", "or", "not" and "field"`)
-	case j.Extension != nil:
-		return d.convertExtendedPredicate(j)
 	case j.Field != "":
 		return d.convertPredicate(j)
 	case j.Not != nil:
-		d.acceptsTermList = false
 		operand, err := d.convertFilter(j.Not, depth+1)
 		return negate(operand), err
 	}
@@ -129,15 +114,9 @@ func (d filterDecoder) convertFilter(j *jsonFilter, depth int) (Filter, error) {
 
 func (d filterDecoder) convertOperands(j *jsonFilter, depth int) (Filter, error) {
 	kind, children := KindAnd, j.And
-	switch {
-	case j.Or != nil:
+	if j.Or != nil {
 		kind, children = KindOr, j.Or
-	case j.Terms != nil && (!d.acceptsTermList || len(j.Terms) < 2):
-		return Filter{}, errors.New(`filter has "terms" at an invalid position, or without a term`)
-	case j.Terms != nil:
-		kind, children = KindTermList, j.Terms
 	}
-	d.acceptsTermList = d.acceptsTermList && kind == KindAnd
 	operands := make([]Filter, len(children))
 	for index, child := range children {
 		var err error
@@ -146,14 +125,11 @@ func (d filterDecoder) convertOperands(j *jsonFilter, depth int) (Filter, error)
 			return Filter{}, err
 		}
 	}
-	if kind == KindTermList {
-		return newTermList(operands), nil
-	}
 	return combine(kind, operands...), nil
 }
 
 func (j *jsonFilter) countForms() (formCount int) {
-	for _, isSet := range []bool{j.And != nil, j.Or != nil, j.Not != nil, j.Field != "", j.Terms != nil} {
+	for _, isSet := range []bool{j.And != nil, j.Or != nil, j.Not != nil, j.Field != ""} {
 		if isSet {
 			formCount++
 		}
@@ -170,16 +146,8 @@ func (d filterDecoder) convertPredicate(j *jsonFilter) (Filter, error) {
 	if !ok {
 		return Filter{}, newUndeclaredFieldError(j.Field)
 	}
-	isWordSearch := d.acceptsWordSearch && field.Traits&TraitWordSearch != 0 && slices.Contains(operatorsByType[Text], j.Operator)
-	if !isWordSearch && !slices.Contains(operatorsByType[field.Type], j.Operator) {
+	if !slices.Contains(operatorsByType[field.Type], j.Operator) {
 		return Filter{}, fmt.Errorf("filter operator %q does not apply to %s field %q", j.Operator, field.Type, field.Name)
-	}
-	if j.IsLenientAtSource {
-		// A field that has lost its pushdown is lenient as it is.
-		if field.Traits&TraitLenientFilter == 0 && !field.isLenient() {
-			return Filter{}, fmt.Errorf("filter field %q does not accept a lenient predicate", field.Name)
-		}
-		field.Traits |= TraitLenientAtSource
 	}
 	predicate := new(field.newPredicate())
 	predicate.Operator = j.Operator

@@ -1,5 +1,7 @@
 package source
 
+import "maps"
+
 // SettingHashes holds hashes of the settings, besides Capabilities.CursorFormat, that decide the order, the keys and the matches of
 // a source's streams. They are divided by the streams that depend on them, so that a new field or order voids no position. A hash
 // is zero if all its settings have their defaults. Tokens store sums of these values.
@@ -8,6 +10,8 @@ type SettingHashes struct {
 	Common, TimeOrders uint64
 	// ValueByField covers where a field's value comes from, and PushdownByField how a predicate on it is sent to the source.
 	ValueByField, PushdownByField map[string]uint64
+	// LaterByField is the part of ValueByField that a walk of RuleRevisionFormat6 may lack.
+	LaterByField map[string]uint64
 	// Scope covers the scope_id of a REST entry or, without one, equals AddressScope, which covers its address and constant
 	// parameters. Format5Scope covers those parts of them that tokens of format 5 pin. No sum includes these hashes, because
 	// earlier tokens lack them. CanHaveScope is true for every source of a type with such settings.
@@ -21,6 +25,19 @@ func (h *SettingHashes) ListScopes() []uint64 {
 		return nil
 	}
 	return []uint64{h.Scope, h.AddressScope, h.Format5Scope}
+}
+
+// OmitLaterSettings returns h as a release of RuleRevisionFormat6 has computed it. h may be nil.
+func (h *SettingHashes) OmitLaterSettings() *SettingHashes {
+	if h == nil || len(h.LaterByField) == 0 {
+		return h
+	}
+	earlier := *h
+	earlier.ValueByField, earlier.LaterByField = maps.Clone(h.ValueByField), nil
+	for name, hash := range h.LaterByField {
+		earlier.ValueByField[name] -= hash
+	}
+	return &earlier
 }
 
 // HashStream returns the hash of the settings of a stream in order and ordering, without a filter. h may be nil.

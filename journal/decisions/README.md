@@ -53,6 +53,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [packet-loss](packet-loss.md) | Stripes against packet loss and slow start |
 | [page-profile](page-profile.md) | The profile of a page |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
+| [pinned-query](pinned-query.md) | A gateway binds the pinned query |
 | [positions](positions.md) | A position is a key |
 | [progress-counter](progress-counter.md) | One counter makes every walk end |
 | [promise-check](promise-check.md) | Checking the promises on live sources |

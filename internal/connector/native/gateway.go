@@ -3,7 +3,6 @@ package native
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -63,6 +62,7 @@ func OpenGateway(settings *config.Source, environment source.Environment) (sourc
 	gateway.member = site.Member{
 		Client: gateway.client, Throttle: &gateway.client.throttle,
 		SourceName: sourceName, Overlay: buildOverlay(settings), Timeout: environment.Timeout,
+		HasDescription: o.Upstream != nil, CanCount: o.Count,
 	}
 	if o.Upstream != nil {
 		gateway.description = *o.Upstream
@@ -145,9 +145,6 @@ func (c *gatewayConnector) FetchPage(ctx context.Context, request source.PageReq
 }
 
 func (c *gatewayConnector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
-	if !c.options.Count {
-		return api.HitCount{}, errors.ErrUnsupported
-	}
 	return site.CountRows(ctx, c, filter)
 }
 

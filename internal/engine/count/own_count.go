@@ -11,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -54,7 +55,7 @@ func (c *sourceCounter) useOwnCount(ctx context.Context) {
 func (c *sourceCounter) getReplyRowCount() int { return c.Definition.Window }
 
 func (c *sourceCounter) countRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
-	counter, canCount := source.As[source.Counter](c.Definition.Connector)
+	counter, canCount := site.FindCounter(c.Definition, site.CountStream)
 	if !canCount {
 		return api.HitCount{}, errors.ErrUnsupported
 	}

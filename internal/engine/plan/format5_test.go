@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,7 +14,9 @@ import (
 func TestGatewayGetsTheSequencePattern(t *testing.T) {
 	connector := newTestConnector(withGateway)
 	pushed := buildPlan(t, `"4111 1111 1111 1111"`, api.OrderInterleave, connector).Define(0, connector).Pushed
-	assert.Contains(t, string(pushed.AppendJSON(nil)), `"sequence"`)
+	assert.True(t, slices.ContainsFunc(pushed.Children, func(child query.Filter) bool {
+		return child.Predicate.Pattern != nil && child.Predicate.Pattern.Kind == query.PatternSequence
+	}))
 }
 
 func TestStoredKeywordWalkKeepsItsKeyRules(t *testing.T) {

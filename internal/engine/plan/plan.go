@@ -251,7 +251,8 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 	definition.Capabilities.ReadsSequentially = definition.Capabilities.ReadsSequentially || p.ReadsSequentially
 	definition.Window = planned.Window
 	if definition.Capabilities.AppliesWholeFilter {
-		definition.PinnedSchema, definition.GatewaySettings = planned.Schema, planned.GatewaySettings
+		definition.PinnedQuery = stream.PinnedQuery{Query: p.Query, SourceName: planned.Name, Schema: planned.Schema, Filter: filters.pushed}
+		definition.GatewaySettings = planned.GatewaySettings
 		definition.MaxContinuationBytes = iterator.GetMaxBytes(planned.Method, iterator.DetailFull, planned.MaxCursorBytes, planned.MaxIDBytes)
 	}
 	definition.SourceCount = cmp.Or(p.ReadSourceCount, len(p.Sources))
@@ -313,6 +314,18 @@ func (p *Plan) isGuarded(index int, capabilities *source.Capabilities) bool {
 		p.hashFormat(planned, new(iterator.GuardCapabilities(*capabilities))) == planned.FormatHash
 }
 
+// LacksLaterSettings reports whether the walk has pinned the source at index without a setting that capabilities has, and that its release
+// did not pin. The setting may have had its default on the first page.
+func (p *Plan) LacksLaterSettings(index int, capabilities *source.Capabilities) bool {
+	planned, hashes := &p.Sources[index], capabilities.SettingHashes
+	if p.RuleRevision != source.RuleRevisionFormat6 || hashes == nil || len(hashes.LaterByField) == 0 {
+		return false
+	}
+	earlier := *capabilities
+	earlier.SettingHashes = hashes.OmitLaterSettings()
+	return p.hashFormat(planned, capabilities) != planned.FormatHash && p.hashFormat(planned, &earlier) == planned.FormatHash
+}
+
 // CheckSource returns a source_reconfigured error if a source with capabilities can no longer serve the walk as the
 // source at index.
 func (p *Plan) CheckSource(index int, capabilities *source.Capabilities) *source.Error {
@@ -321,14 +334,14 @@ func (p *Plan) CheckSource(index int, capabilities *source.Capabilities) *source
 		return nil
 	}
 	method := &planned.Method
-	if failure := cmp.Or(checkFields(planned.Schema, capabilities), planned.CheckFileLimit(capabilities.FileLimit)); failure != nil {
+	if failure := cmp.Or(CheckFields(planned.Schema, capabilities), planned.CheckFileLimit(capabilities.FileLimit)); failure != nil {
 		return failure
 	}
 	if planned.KeyRules == source.KeyRulesTruncatedTime && !supportsPreciseTimes(capabilities) {
 		return source.Errorf(api.SourceReconfigured, "it no longer reads the field %q by the rules with which the search began", source.TimeField)
 	}
 	switch {
-	case p.hashFormat(planned, capabilities) != planned.FormatHash && !p.isGuarded(index, capabilities):
+	case p.hashFormat(planned, capabilities) != planned.FormatHash && !p.isGuarded(index, capabilities) && !p.LacksLaterSettings(index, capabilities):
 		return source.Errorf(api.SourceReconfigured, "its type, the settings that define its cursors, or those of a field that the search reads changed")
 	case planned.checkScope(capabilities) != nil:
 		return planned.checkScope(capabilities)
@@ -346,8 +359,8 @@ func (p *Plan) CheckSource(index int, capabilities *source.Capabilities) *source
 	return nil
 }
 
-// checkFields returns a source_reconfigured error unless a source with capabilities still provides the fields of pinnedSchema.
-func checkFields(pinnedSchema query.Schema, capabilities *source.Capabilities) *source.Error {
+// CheckFields returns a source_reconfigured error unless a source with capabilities still provides the fields of pinnedSchema.
+func CheckFields(pinnedSchema query.Schema, capabilities *source.Capabilities) *source.Error {
 	for _, pinned := range pinnedSchema {
 		current, exists := capabilities.Schema.Find(pinned.Name)
 		if !exists {

@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -83,12 +84,33 @@ func DecodeRequest(body []byte) (*Request, error) {
 	if len(request.Streams) == 0 || len(request.Streams) > MaxStreamCount {
 		return nil, fmt.Errorf("the request has %d streams, expected 1 to %d", len(request.Streams), MaxStreamCount)
 	}
+	if len(request.Queries) > len(request.Filters) || len(request.Filters) > len(request.Streams) {
+		return nil, fmt.Errorf("the request has %d queries and %d filters, expected at most one for each stream", len(request.Queries), len(request.Filters))
+	}
+	for index := range request.Filters {
+		if err := request.Filters[index].validate(len(request.Queries)); err != nil {
+			return nil, fmt.Errorf("filter %d: %w", index, err)
+		}
+	}
 	for index := range request.Streams {
 		if err := request.Streams[index].validate(len(request.Filters)); err != nil {
 			return nil, fmt.Errorf("stream %d: %w", index, err)
 		}
 	}
 	return request, nil
+}
+
+func (f *Filter) validate(queryCount int) error {
+	isInvalid := func(field query.Field) bool {
+		return field.Type < query.Keyword || field.Type > query.Time || field.Pushdown > query.PushdownExact
+	}
+	switch {
+	case f.QueryNumber < 0 || f.QueryNumber > queryCount:
+		return fmt.Errorf("the query number is %d, expected at most %d", f.QueryNumber, queryCount)
+	case slices.ContainsFunc(f.PinnedSchema, isInvalid):
+		return errors.New("the type or the pushdown of a field is unknown")
+	}
+	return nil
 }
 
 func (s *Stream) validate(filterCount int) error {
@@ -114,7 +136,7 @@ func (s *Stream) validate(filterCount int) error {
 	case !s.Start.Continuation.Key.IsValid() || !isValidSpacing(s.Start.Spacing):
 		return errors.New("the key or the spacing of its start is out of range")
 	}
-	return nil
+	return s.Conditions.Validate()
 }
 
 // A reply is a sequence of blocks. A block is a header of 4 bytes, which holds its length, and the encodings of one or more

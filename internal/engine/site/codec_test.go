@@ -22,7 +22,7 @@ import (
 func newTestRequest() *Request {
 	start := iterator.Start{Continuation: iterator.Continuation{Position: "\x01\xff", Hint: "h"}}
 	method := iterator.Method{Order: source.OrderNewest}
-	return &Request{CallerHash: 7, Filters: []Filter{{JSON: "null"}}, Streams: []Stream{
+	return &Request{CallerHash: 7, Filters: []Filter{{}}, Streams: []Stream{
 		{SourceName: "mail", Method: method, Start: start, Demand: iterator.Demand{MinRowCount: 51}},
 		{SourceName: "tickets", Method: method, Locators: []string{"7"}},
 	}}
@@ -69,7 +69,7 @@ func TestVersionChangesWithTheLayout(t *testing.T) {
 		Frame   Frame
 	}]())
 	require.NoError(t, err)
-	require.Equal(t, "5 d76875d9dc87e64c", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
+	require.Equal(t, "5 d2cf2316b8e05b86", fmt.Sprintf("%d %.8x", Version, sha256.Sum256([]byte(layout))),
 		"if a release has this version, raise it; then store the new hash")
 }
 

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
-	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -96,14 +94,14 @@ func refuseReaders(readers []*Reader) {
 func (x *exchange) execute(ctx context.Context, member *Member) (err error) {
 	defer stream.RecoverPanic(&err)
 	x.request.Timeout = member.Timeout
-	var filters filterTable
+	filters := filterTable{request: &x.request}
 	for _, open := range x.streams {
 		options := &open.reader.options
 		options.Account.CountRequest()
 		x.request.NeedsScopes = x.request.NeedsScopes || options.Definition.ScopeLog != nil
-		x.request.Streams = append(x.request.Streams, open.reader.buildStream(filters.add(options.Definition)))
+		x.request.Streams = append(x.request.Streams, open.reader.buildStream(filters.add(options.Definition, open.reader.member)))
 	}
-	x.request.Filters, x.sendTime = filters.filters, time.Now()
+	x.sendTime = time.Now()
 	err = x.send(ctx, member.Client)
 	for replayCount := 0; replayCount < maxReplayCount && x.needsReplay(ctx, err); replayCount++ {
 		x.prepareReplay()
@@ -187,29 +185,4 @@ func (x *exchange) isRetryable(failure *source.Error) bool {
 		return false
 	}
 	return failure.Transient || x.isAnswered && source.IsGatewayOverload(failure.Code, failure.Detail)
-}
-
-// filterTable holds the distinct filters of a request.
-type filterTable struct {
-	filters []Filter
-	// bound is parallel to filters.
-	bound []query.Filter
-}
-
-// add returns the index of the filter of definition.
-func (t *filterTable) add(definition *stream.Definition) int {
-	filter, schema := definition.Pushed, definition.PinnedSchema
-	for index, known := range t.bound { // Sources with equal fields share one filter, which is then encoded once.
-		isShared := known.Kind == filter.Kind && known.Predicate == filter.Predicate && len(known.Children) == len(filter.Children) &&
-			(len(known.Children) == 0 || &known.Children[0] == &filter.Children[0])
-		if isShared && slices.Equal(t.filters[index].PinnedSchema, schema) {
-			return index
-		}
-	}
-	t.bound = append(t.bound, filter)
-	t.filters = append(t.filters, Filter{
-		JSON: string(filter.AppendJSON(nil)), ReadsMarkup: filter.ReadsMarkup(), HasGrammar1: definition.KeepsSourceOrder,
-		PinnedSchema: schema,
-	})
-	return len(t.filters) - 1
 }

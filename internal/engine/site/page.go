@@ -53,7 +53,7 @@ func FetchPage(
 	if request.IsProbe {
 		dispatcher = probeDispatcher
 	}
-	reader := dispatcher.newBareReader(connector, buildPageOptions(ctx, connector, &request, cursor))
+	reader := dispatcher.newMemberReader(findBareMember(connector), buildPageOptions(ctx, connector, &request, cursor))
 	limit := int64(max(request.Limit, len(request.Locators)))
 	demand := iterator.Demand{MinRowCount: limit, MinMatchCount: limit, MaxRowCount: maxPageScanFactor * limit}
 	reader.sendDemand(demand)
@@ -118,11 +118,11 @@ func buildPageOptions(ctx context.Context, connector source.Connector, request *
 	}
 }
 
-// newBareReader returns a reader for a method of connector, which the node's overlay has already wrapped.
-func (d *Dispatcher) newBareReader(connector source.Connector, options ReaderOptions) *Reader {
+// findBareMember returns the member for a method of connector, which the node's overlay has already wrapped.
+func findBareMember(connector source.Connector) *Member {
 	bare := new(*FindMember(connector))
 	bare.Overlay = nil
-	return d.newMemberReader(bare, options)
+	return bare
 }
 
 // sendDemand sends demand now, or after the Linger of the dispatcher.

@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -49,8 +50,8 @@ type ReaderOptions struct {
 	HasTimedOut bool
 	// Locators replaces Start and the demands. The stream has one batch.
 	Locators []string
-	// CountsRows is that of Stream.
-	CountsRows bool
+	// CountMode is that of Stream.
+	CountMode CountMode
 	// Overlays apply after that of the member.
 	Overlays []Overlay
 	// NeedsAcceptedFormats is that of Stream.
@@ -207,7 +208,7 @@ func (r *Reader) Poll(ctx context.Context, demand iterator.Demand) (*iterator.Ba
 }
 
 // buildStream returns the stream that serves the remainder of the demand. It requires stateOpen.
-func (r *Reader) buildStream(filterIndex int) Stream {
+func (r *Reader) buildStream(filterIndex int, conditions query.Filter) Stream {
 	definition, demand := r.options.Definition, r.demand
 	demand.MinRowCount -= r.progress.RowCount
 	demand.MaxRowCount -= r.progress.RowCount
@@ -217,10 +218,10 @@ func (r *Reader) buildStream(filterIndex int) Stream {
 		demand.Goal, demand.PageLimit = iterator.Goal{}, iterator.PageLimit{}
 	}
 	built := Stream{
-		SourceName: r.member.SourceName, FilterIndex: filterIndex, Overlays: r.options.Overlays,
+		SourceName: r.member.SourceName, FilterIndex: filterIndex, Conditions: conditions, Overlays: r.options.Overlays,
 		Method: definition.Method, Window: definition.Window, Start: r.start, Demand: demand, Locators: r.options.Locators,
 		OmitsContent: definition.OmitsContent, ReadsSequentially: definition.Capabilities.ReadsSequentially,
-		CountsRows: r.options.CountsRows, Class: r.options.Class, HasTimedOut: r.options.HasTimedOut, Rules: definition.Rules,
+		CountMode: r.options.CountMode, Class: r.options.Class, HasTimedOut: r.options.HasTimedOut, Rules: definition.Rules,
 		NeedsAcceptedFormats: r.options.NeedsAcceptedFormats,
 		MaxRetainedBytes:     r.options.Account.LimitRetainedBytes(definition.GetMaxRetainedBytes()),
 		MaxContinuationBytes: definition.MaxContinuationBytes, GatewaySettings: definition.GatewaySettings,
@@ -237,7 +238,7 @@ func (r *Reader) buildStream(filterIndex int) Stream {
 // acceptBatch queues the batch of frame. After an error the stream has ended, and lacks that batch.
 func (r *Reader) acceptBatch(frame *Frame) error {
 	definition, batch := r.options.Definition, frame.Batch
-	if definition.FormatPin != nil && len(r.options.Locators) == 0 {
+	if definition.FormatPin != nil && len(r.options.Locators) == 0 && r.options.CountMode == 0 {
 		if err := definition.FormatPin.AddReply(frame.StreamFormat); err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ type Member struct {
 	Overlay *Overlay
 	// Timeout is the node's source_timeout.
 	Timeout time.Duration
+	// HasDescription is true if the entry states the pushdown of the source, and CanCount unless it turns counts off.
+	HasDescription, CanCount bool
 }
 
 // Connector is implemented by the connector of a source behind a gateway.
@@ -69,21 +71,24 @@ type Request struct {
 	NeedsScopes bool
 	// AcceptsCompression lets the gateway compress frames.
 	AcceptsCompression bool
-	// Filters holds each distinct filter once.
+	// Queries and Filters hold each distinct value once.
+	Queries []query.Serialized
 	Filters []Filter
 	Streams []Stream
 }
 
-// Filter is the query as the node has bound it for a source.
+// Filter holds what the first page has pinned about a source's filter. The gateway binds it as the node does, whatever its own file says by now.
 type Filter struct {
-	// JSON is the result of query.Filter.AppendJSON.
-	JSON string
-	// ReadsMarkup is false for a walk that began before text fields were read as markup.
-	ReadsMarkup bool
-	// HasGrammar1 is true if query.Grammar1 has bound it.
-	HasGrammar1 bool
-	// PinnedSchema bounds the pushdown of its fields, so that a cursor keeps its meaning when a source gains more.
+	// QueryNumber is an index into Request.Queries plus one, or zero if the filter accepts every row.
+	QueryNumber int
+	// SourceName is the node's name of one of the sources with this filter.
+	SourceName   string
 	PinnedSchema query.Schema
+	// IsSchemaAssumed is true if PinnedSchema may come from an entry that does not describe its source. The fields of the source then decide
+	// what is pushed and what is lenient. Otherwise the gateway refuses a source with a weaker pushdown.
+	IsSchemaAssumed bool
+	// HasGrammar1 is true for a walk of token format 1, in which no predicate is lenient.
+	HasGrammar1 bool
 }
 
 // Overlay holds the fields that the node's entry adds to those of the gateway's.
@@ -99,6 +104,8 @@ type NamedValue struct{ Name, Value string }
 type Stream struct {
 	SourceName  string
 	FilterIndex int
+	// Conditions is a further conjunct of the filter, such as a range of keys.
+	Conditions query.Filter
 	// Overlays apply in this order. There are several if gateways are nested.
 	Overlays []Overlay
 	// Method and Window are those of the node's plan. The gateway reads the source by another method if the node's
@@ -110,8 +117,8 @@ type Stream struct {
 	Demand iterator.Demand
 	// Locators, if not empty, replaces Start and Demand, as in source.PageRequest.
 	Locators []string
-	// CountsRows asks for Frame.HitCount in place of rows. Only the name, the filter and the overlays then apply.
-	CountsRows bool
+	// CountMode, unless it is zero, asks for Frame.HitCount in place of rows.
+	CountMode CountMode
 	// OmitsContent is that of stream.Definition.
 	OmitsContent      bool
 	ReadsSequentially bool
@@ -151,7 +158,7 @@ type Frame struct {
 	Scopes       []string
 	// AcceptedFormats lists the values of Stream.StreamFormat with which the gateway would have sent Batch too.
 	AcceptedFormats []source.StreamFormat
-	// HitCount answers Stream.CountsRows, beside an empty last batch. It is nil if the source has no cheap way to count.
+	// HitCount answers Stream.CountMode, beside an empty last batch. It is nil if the source has no cheap way to count.
 	HitCount *api.HitCount
 	// End makes this the last frame of its stream. A reply that lacks it was cut off.
 	End *StreamEnd

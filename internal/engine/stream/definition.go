@@ -34,14 +34,24 @@ type Definition struct {
 	// FormatPin, if set, restricts the replies to one source.StreamFormat.
 	FormatPin *FormatPin
 
-	// The remaining fields concern only a source behind a gateway. PinnedSchema holds the fields of the query as the walk has
-	// pinned them, and MaxContinuationBytes is the space that its token reserves.
-	PinnedSchema         query.Schema
+	// The remaining fields concern only a source behind a gateway. MaxContinuationBytes is the space that the token reserves.
+	PinnedQuery          PinnedQuery
 	MaxContinuationBytes int
 	// GatewaySettings, if set, is the source.Capabilities.GatewaySettings that the walk has pinned.
 	GatewaySettings string
 	// ScopeLog, if set, receives the scopes of the replies.
 	ScopeLog *source.ScopeLog
+}
+
+// PinnedQuery holds the inputs from which the first page of a walk has bound Filter. A gateway is sent those, and any conjuncts that
+// Definition.Pushed has besides. The zero value belongs to no walk.
+type PinnedQuery struct {
+	Query      *query.Query
+	SourceName string
+	Schema     query.Schema
+	Filter     query.Filter
+	// IsSchemaAssumed is set by a gateway that relays a site.Filter with that flag.
+	IsSchemaAssumed bool
 }
 
 // Rules holds the members of source.PageRequest that the first page of a walk has fixed.

@@ -152,8 +152,7 @@ func TestOnlyANewWalkFiltersLeniently(t *testing.T) {
 		parsed, err := query.Parse(text)
 		require.NoError(t, err)
 		for isNew, schema := range map[bool]query.Schema{false: declared, true: enabled} {
-			filter, err := query.DecodeGatewayFilter(parsed.Bind(schema).AppendJSON(nil), declared)
-			require.NoError(t, err)
+			filter := parsed.Bind(schema).AdaptTo(declared, true)
 			pushed, _ := query.Split(filter, func(*query.Predicate) query.Pushdown { return query.PushdownInexact }, false)
 			assert.Equal(t, isNew, pushed.Predicate.IsLenientAtSource, text)
 			assert.Equal(t, isNew, Compile(filter).Match(&row), text)

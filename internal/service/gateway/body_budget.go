@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
@@ -15,7 +16,7 @@ import (
 const (
 	// smallBodyBytes is the size of a body that baseLeaseBytes covers.
 	smallBodyBytes = 16 << 10
-	// decodedBodyFactor is the memory for each byte of a body: its JSON, the filter and the matcher.
+	// decodedBodyFactor is the memory for each byte of a body, or of the JSON of a bound filter: the filter, its parts and the matcher.
 	decodedBodyFactor = 3
 	// bodyBudgetPercent is the share of memory_limit for larger bodies, in addition to the limiter's shares.
 	bodyBudgetPercent = 30
@@ -35,19 +36,25 @@ func newBodyBudget(memoryLimit int64) *bodyBudget {
 // reserveBody waits for the memory that the body of request takes until release is called. It returns limiter.ErrOverloaded
 // after limiter.MaxWait.
 func (b *bodyBudget) reserveBody(request *http.Request) (release func(), err error) {
-	bodyBytes := peekBodySize(request)
-	if bodyBytes < smallBodyBytes {
+	release, err = b.reserveBytes(request.Context(), peekBodySize(request))
+	if err != nil { // A client that is still sending would otherwise see a reset instead of the refusal.
+		_, _ = io.CopyN(io.Discard, request.Body, maxRequestBytes)
+	}
+	return release, err
+}
+
+// reserveBytes is reserveBody for a body and filters that have encodedBytes together. release may be called repeatedly.
+func (b *bodyBudget) reserveBytes(ctx context.Context, encodedBytes int64) (release func(), err error) {
+	if encodedBytes < smallBodyBytes {
 		return func() {}, nil
 	}
-	byteCount := min(decodedBodyFactor*bodyBytes, b.capacity)
-	ctx, cancel := context.WithTimeout(request.Context(), limiter.MaxWait)
+	byteCount := min(decodedBodyFactor*encodedBytes, b.capacity)
+	ctx, cancel := context.WithTimeout(ctx, limiter.MaxWait)
 	defer cancel()
 	if b.semaphore.Acquire(ctx, byteCount) != nil {
-		// A client that is still sending would otherwise see a reset instead of the refusal.
-		_, _ = io.CopyN(io.Discard, request.Body, maxRequestBytes)
 		return nil, limiter.ErrOverloaded
 	}
-	return func() { b.semaphore.Release(byteCount) }, nil
+	return sync.OnceFunc(func() { b.semaphore.Release(byteCount) }), nil
 }
 
 // peekBodySize returns the size of the body once it is decompressed, or maxRequestBytes if that is unknown or larger.

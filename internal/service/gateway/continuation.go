@@ -28,9 +28,9 @@ func (s *siteStream) openContinuation(
 			return method, err
 		}
 	case isWrapped:
-		method, exists = findMethod(connector, planned, s.wrapping.Class)
+		method, exists = s.findStoredMethod(connector, s.wrapping.Class)
 	case pinned != 0 && planned.Order == source.OrderSource:
-		if method, exists = findMethod(connector, planned, iterator.Class(pinned&classMask)); !exists && s.upstream.isGateway() {
+		if method, exists = s.findStoredMethod(connector, iterator.Class(pinned&classMask)); !exists && s.upstream.isGateway() {
 			method, exists = s.selectMethod(connector), true // The nested gateway checks the method.
 		}
 	default:
@@ -43,7 +43,7 @@ func (s *siteStream) openContinuation(
 		s.wrapping.IsGuarded = plan.NeedsGuard(connector, method) // Only a cursor depends on it.
 	}
 	s.wrapping.Class, s.wrapping.HasEarlierKeys = method.Class, s.hasEarlierKeys(method)
-	isAsPlanned := method.Class == planned.Class || method.HasKey && planned.HasKey
+	isAsPlanned := method.Class == planned.Class && (planned.Ordering.Field == "" || method.Ordering == planned.Ordering) || method.HasKey && planned.HasKey
 	s.isWrapped = !isAsPlanned || s.wrapping.IsGuarded || s.wrapping.HasEarlierKeys
 	return method, nil
 }
@@ -61,6 +61,19 @@ func (s *siteStream) selectMethod(connector source.Connector) iterator.Method {
 		return method
 	}
 	return plan.ListWalkMethods(connector, planned.Order, s.asked.ReadsSequentially)[0]
+}
+
+// findStoredMethod returns the method of class that has produced the start of s. If the entry was stale then, it has another ordering
+// than the planned one, which the stream format covers.
+func (s *siteStream) findStoredMethod(connector source.Connector, class iterator.Class) (iterator.Method, bool) {
+	planned := s.asked.Method
+	method, exists := findMethod(connector, planned, class)
+	isFormatPinned := s.asked.StreamFormat != 0 || s.asked.NeedsAcceptedFormats
+	if exists || !isFormatPinned || planned.Order != source.OrderSource {
+		return method, exists
+	}
+	planned.Ordering = source.Ordering{}
+	return findMethod(connector, planned, class)
 }
 
 // findMethod returns the method of class that gives the order of planned. In a time order, any source can continue from a key.

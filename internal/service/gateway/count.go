@@ -22,7 +22,7 @@ import (
 // maxReplyDuration bounds a count, unless source_timeout is longer.
 const maxReplyDuration = time.Minute
 
-// sendCount serves a stream with CountsRows.
+// sendCount serves a stream with a CountMode.
 func (s *siteStream) sendCount(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(s.reply.relay.ShareCounts(ctx), s.reply.generation.getMaxReplyDuration())
 	defer cancel()
@@ -30,25 +30,32 @@ func (s *siteStream) sendCount(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.reply.sendFrame(&site.Frame{StreamIndex: s.index, Batch: &iterator.Batch{IsLast: true}, HitCount: count}, true)
+	s.hasEnded = true
+	return s.reply.sendFrame(&site.Frame{
+		StreamIndex: s.index, Batch: &iterator.Batch{IsLast: true}, HitCount: count, End: &site.StreamEnd{Work: s.work.GetTotals()},
+	}, true)
 }
 
 // count returns the number of matches, or nil if there is no cheap way to know. Where the source counts only a
 // superset, the matches among its first rows give the number itself or their share.
 func (s *siteStream) count(ctx context.Context) (*api.HitCount, error) {
-	connector := s.upstream.connector
-	split, err := s.reply.filters.load(&s.reply.request.Filters[s.asked.FilterIndex], connector, false)
-	if err != nil {
-		return nil, err
-	}
-	definition := plan.DefineStream(connector, split.whole, plan.ListMethods(connector, source.OrderSource)[0])
-	definition.OmitsContent = true
-	switch {
-	case isEmpty(definition):
+	switch asked := s.definition; {
+	case isEmpty(asked):
 		return &api.HitCount{Exact: true}, nil
-	case !definition.IsFiltered:
-		return s.countPushed(ctx, definition.Pushed)
+	case !asked.IsFiltered:
+		return s.countPushed(ctx, asked.Pushed)
+	case s.asked.CountMode == site.CountStream:
+		count, err := s.countPushed(ctx, asked.Pushed)
+		if count != nil {
+			count.Exact = false // Only a scan tells the matches and the unread rows.
+		}
+		return count, err
 	}
+	connector := s.definition.Connector
+	method := plan.ListMethods(connector, source.OrderSource)[0]
+	definition := plan.DefineUnfilteredStream(connector, method, plan.NeedsGuard(connector, method))
+	definition.SetFilters(s.definition.Pushed, s.definition.Residual, s.definition.GetMatcher)
+	definition.Rules, definition.OmitsContent = s.asked.Rules, true
 	sample, err := s.readSample(ctx, definition)
 	if err != nil || sample.HasEnded {
 		return &api.HitCount{Count: sample.MatchCount, Exact: true}, err
@@ -97,7 +104,10 @@ func (s *siteStream) readSample(ctx context.Context, definition *stream.Definiti
 }
 
 func (s *siteStream) countPushed(ctx context.Context, pushed query.Filter) (*api.HitCount, error) {
-	counter, canCount := source.As[source.Counter](s.upstream.connector)
+	counter, canCount := site.FindCounter(s.definition, s.asked.CountMode)
+	if relayed, isRelayed := counter.(*site.Counter); isRelayed {
+		relayed.Overlays = s.asked.Overlays
+	}
 	if !canCount {
 		return nil, nil
 	}

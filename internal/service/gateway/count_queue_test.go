@@ -43,7 +43,7 @@ func TestCountThatWaitsForTheLimitsHasAHeartbeat(t *testing.T) {
 			pageErr <- err
 		}()
 		<-slotTaken.Done()
-		body := encodeSiteRequest("mail", 1, func(request *site.Request) { request.Streams[0].CountsRows = true })
+		body := encodeSiteRequest("mail", 1, func(request *site.Request) { request.Streams[0].CountMode = site.CountMatches })
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, remote.url+"/_site", strings.NewReader(body))
 		require.NoError(t, err)
 		response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)

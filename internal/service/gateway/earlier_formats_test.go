@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 func TestWalkOfFormat1KeepsItsMatchingRules(t *testing.T) {
@@ -19,7 +20,11 @@ func TestWalkOfFormat1KeepsItsMatchingRules(t *testing.T) {
 	}), "fields: {from: {type: keyword}}"))
 	for hasGrammar1, expectedCount := range map[bool]int{true: 1, false: 2} {
 		body := encodeSiteRequest("mail", 9, func(request *site.Request) {
-			request.Filters[0] = site.Filter{JSON: `{"field":"from","op":"eq","value":"dana@example.com"}`, HasGrammar1: hasGrammar1}
+			request.Queries = []query.Serialized{{Grammar: map[bool]query.Grammar{true: query.Grammar1, false: query.Grammar2}[hasGrammar1], Text: "from:dana@example.com"}}
+			request.Filters[0] = site.Filter{
+				QueryNumber: 1, PinnedSchema: query.Schema{{Name: "from", Type: query.Keyword, Pushdown: query.PushdownExact}},
+				IsSchemaAssumed: true, HasGrammar1: hasGrammar1,
+			}
 		})
 		frames := readFrames(t, body, sendRequest(remote, http.MethodPost, "http://localhost/_site", body, "").Body)
 		require.Len(t, frames[0].Batch.Matches, expectedCount)

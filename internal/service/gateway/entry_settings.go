@@ -8,8 +8,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -34,6 +36,45 @@ func (u *upstream) hashKeySettings(scope uint64) string {
 		capabilities.SettingHashes.HashStream(source.OrderOldest, source.Ordering{}), scope, capabilities.GatewaySettings)))
 }
 
+// hashField returns the hash of the settings that decide the matches in the field with this name.
+func (u *upstream) hashField(name string) uint64 {
+	hash := u.capabilities.SettingHashes.HashField(name, false)
+	if u.hasMarkupDisabled(name) {
+		hash += xxh3.HashString("markup: false")
+	}
+	return hash
+}
+
+// hasMarkupDisabled reports whether the field with this name, or the target of that alias, has the setting `markup: false`.
+func (u *upstream) hasMarkupDisabled(name string) bool {
+	return slices.Contains(u.plainTextFields, name)
+}
+
+// listPlainTextFields returns upstream.plainTextFields for entry.
+func listPlainTextFields(entry *config.Source) (names []string) {
+	for _, field := range entry.Fields {
+		if field.Type == query.Text && field.Traits&query.TraitMarkup == 0 {
+			names = append(names, field.Name)
+		}
+	}
+	for alias, target := range entry.Aliases {
+		if slices.Contains(names, target) {
+			names = append(names, alias)
+		}
+	}
+	return names
+}
+
+// dependsOnLaterSetting reports whether the walk began with token format 6, and reads a field with a setting that this format does not pin.
+// The setting may have had its default on the first page.
+func (s *siteStream) dependsOnLaterSetting() bool {
+	if s.asked.RuleRevision != source.RuleRevisionFormat6 || !s.asked.UsesContract {
+		return false
+	}
+	earlierHashes := s.definition.Capabilities.SettingHashes
+	return slices.ContainsFunc(s.listFilterFields(), func(name string) bool { return s.upstream.hashField(name) != earlierHashes.HashField(name, false) })
+}
+
 func (u *upstream) listScopes() []uint64 {
 	if scopes := u.capabilities.SettingHashes.ListScopes(); len(scopes) > 0 {
 		return scopes
@@ -49,7 +90,7 @@ func (u *upstream) formatSettings() string {
 	}
 	hashes := url.Values{streamSettingsName: {u.hashKeySettings(u.listScopes()[0])}}
 	for _, field := range u.capabilities.Schema {
-		if hash := u.capabilities.SettingHashes.HashField(field.Name, false); hash != 0 {
+		if hash := u.hashField(field.Name); hash != 0 {
 			hashes.Set(field.Name, formatSettingHash(hash))
 		}
 	}
@@ -66,7 +107,9 @@ func (s *siteStream) checkEntrySettings() error {
 	pinned, err := url.ParseQuery(s.asked.GatewaySettings)
 	isPinnedScope := func(scope uint64) bool { return target.hashKeySettings(scope) == pinned.Get(streamSettingsName) }
 	isChangedField := func(name string) bool {
-		return formatSettingHash(target.capabilities.SettingHashes.HashField(name, false)) != pinned.Get(name)
+		earlierHash := s.definition.Capabilities.SettingHashes.HashField(name, false)
+		return formatSettingHash(target.hashField(name)) != pinned.Get(name) &&
+			(s.asked.RuleRevision != source.RuleRevisionFormat6 || formatSettingHash(earlierHash) != pinned.Get(name))
 	}
 	if err != nil || !slices.ContainsFunc(target.listScopes(), isPinnedScope) ||
 		slices.ContainsFunc(s.listFilterFields(), isChangedField) {

@@ -18,6 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/registry"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/admin"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
@@ -124,7 +125,7 @@ func TestRowsThatDoNotMatchStayAtTheSite(t *testing.T) {
 	settings := federation.Settings{"records_file": writeFile(t, "rows.jsonl", lines.String()), "fields": map[string]string{"text": "text"}}
 	remote := startGateway(t, "", serveLocalSource(t, newSimulator(t, settings), mailFields))
 	body := encodeSiteRequest("mail", 50, func(request *site.Request) {
-		request.Filters[0].JSON = `{"field":"text","op":"match","value":"unicorn"}`
+		request.Streams[0].Conditions = query.NewFilter(query.Predicate{Field: "text", Type: query.Text, Operator: query.OpMatch, Value: "unicorn"})
 	})
 	reply := sendRequest(remote, http.MethodPost, "http://localhost/_site", body, "").Body
 	assert.NotContains(t, reply.String(), "secret")

@@ -21,6 +21,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
@@ -118,7 +119,9 @@ func TestBadRequestsAreNamedWithoutTheirContent(t *testing.T) {
 		return encodeSiteRequest("mail", 1, func(request *site.Request) { edit(&request.Streams[0]) })
 	}
 	valid, malformedStart := encodeSiteRequest("mail", 1, nil), iterator.Continuation{Position: "\x04secret"}
-	undeclaredField := func(request *site.Request) { request.Filters[0].JSON = `{"field":"to","op":"eq","value":"secret"}` }
+	undeclaredField := func(request *site.Request) {
+		request.Streams[0].Conditions = query.NewFilter(query.Predicate{Field: "to", Type: query.Keyword, Operator: query.OpEqual, Value: "secret"})
+	}
 	for _, test := range []struct {
 		target, body string
 		status       int

@@ -13,7 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
-// maxRequestBytes holds the longest query that fits in a token, bound to every field of a mail source.
+// maxRequestBytes holds the longest term list, and the positions and the pinned fields of site.MaxStreamCount streams.
 const maxRequestBytes = 8 << 20
 
 var getRequestDecoder = sync.OnceValue(func() *zstd.Decoder {

@@ -32,7 +32,7 @@ type siteReply struct {
 	ctx             context.Context //nolint:containedctx // A reply lives for one request.
 	cancel          context.CancelFunc
 	streams         []siteStream
-	filters         filterCache
+	filters         []requestFilter
 	startTime       time.Time
 	maxScanRequests int
 	// relay sends the streams whose source is another gateway.
@@ -71,6 +71,15 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 		return api.NewProblem(api.CodeInvalidRequest, "%v", err)
 	}
 	reply := g.newSiteReply(request, current)
+	var filterBytes int64
+	if reply.filters, filterBytes = parseFilters(request); filterBytes >= smallBodyBytes {
+		releaseBody() // A request that held a part of the budget while it waited for more could block the others.
+		releaseFilters, err := g.bodyBudget.reserveBytes(httpRequest.Context(), int64(len(body))+filterBytes)
+		if err != nil {
+			return err
+		}
+		defer releaseFilters()
+	}
 	if err := reply.admit(httpRequest.Context()); err != nil {
 		return err
 	}

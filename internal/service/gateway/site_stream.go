@@ -45,6 +45,10 @@ type siteStream struct {
 	// format is that of the request, or else of the first batch.
 	format          source.StreamFormat
 	isFormatChecked bool
+	// adaptations is the result of describeAdaptations, if the format covers it.
+	adaptations []byte
+	// lacksGuard is true if a change of a setting since the first page may have gone unnoticed.
+	lacksGuard bool
 
 	reader site.BatchSource
 	work   profile.Source
@@ -104,19 +108,19 @@ func (s *siteStream) sendBatches(ctx context.Context) (err error) {
 	if s.upstream == nil {
 		return source.Errorf(api.SourceReconfigured, "no source is named %.64q; check the path of url", s.asked.SourceName)
 	}
-	if s.asked.CountsRows {
-		return s.sendCount(ctx)
-	}
-	request := s.reply.request
-	if err := s.define(ctx, &request.Filters[s.asked.FilterIndex], &s.reply.filters); err != nil {
+	if err := s.define(ctx); err != nil {
 		return err
 	}
-	if s.definition.FormatPin == nil || s.format != 0 && s.format&innerFormatFlag == 0 { // No reply can change the result.
-		if err := s.checkStreamFormat(true); err != nil {
+	isStreamEmpty := isEmpty(s.definition)
+	if s.definition.FormatPin == nil || s.format != 0 && s.format&innerFormatFlag == 0 || isStreamEmpty { // No reply can change the result.
+		if err := s.compareStreamFormat(); err != nil {
 			return err
 		}
 	}
-	if isEmpty(s.definition) || s.startsAtEnd {
+	if s.asked.CountMode != 0 {
+		return s.sendCount(ctx)
+	}
+	if isStreamEmpty || s.startsAtEnd {
 		return s.sendBatch(&iterator.Batch{IsLast: true, Resumer: iterator.Checkpoints{}})
 	}
 	if err := s.openReader(); err != nil {
@@ -197,7 +201,7 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 		frame.AcceptedFormats = s.listAcceptedFormats()
 	}
 	// The node's entry may have been printed before the source lost its ranges, or by a release without the declaration.
-	frame.Batch.IsUnverified = batch.IsUnverified || s.upstream.capabilities.IsUnverified ||
+	frame.Batch.IsUnverified = batch.IsUnverified || s.lacksGuard || s.upstream.capabilities.IsUnverified ||
 		s.asked.UsesContract && s.definition.Class == iterator.ClassUnordered && s.isWrapped
 	for index := range frame.Checkpoints {
 		var hasHint bool

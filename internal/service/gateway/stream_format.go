@@ -88,6 +88,7 @@ func (s *siteStream) listStreamFormats(pinned, inner source.StreamFormat) (forma
 	format := source.StreamFormat(method.Class) | pinned&earlierKeysFlag
 	description := fmt.Appendf(nil, "%q %d %q %d",
 		plan.GetPositionFormat(&s.upstream.capabilities, method), method.CursorType, orderName, s.hashSettings(method.Ordering))
+	description = append(description, s.adaptations...)
 	// The source may be a gateway that has been upgraded since the stream began.
 	if inner != 0 && (pinned == 0 || pinned&innerFormatFlag != 0) {
 		format |= innerFormatFlag
@@ -140,13 +141,17 @@ func (s *siteStream) checkStreamFormat(isRequired bool) error {
 	if s.isFormatChecked {
 		return nil
 	}
-	innerFormats := s.listInnerFormats()
 	mayOmitInner := s.upstream.capabilities.MayOmitStreamFormat
-	lacksInner := innerFormats[0] == 0 && (s.format&innerFormatFlag != 0 || s.format == 0 && !mayOmitInner)
+	lacksInner := s.listInnerFormats()[0] == 0 && (s.format&innerFormatFlag != 0 || s.format == 0 && !mayOmitInner)
 	if lacksInner && (!isRequired || mayOmitInner) {
 		return nil
 	}
-	actual := s.format
+	return s.compareStreamFormat()
+}
+
+// compareStreamFormat is checkStreamFormat for a source that will report no other format.
+func (s *siteStream) compareStreamFormat() error {
+	actual, innerFormats := s.format, s.listInnerFormats()
 	isPinned := func(inner source.StreamFormat) bool {
 		return slices.Contains(s.listStreamFormats(s.format, inner), s.format)
 	}

@@ -122,6 +122,14 @@ func TranslateFilter(filter query.Filter, wrapped, inner source.Connector) query
 	return filter
 }
 
+// RejectsAllRows reports whether filter is false for every row of wrapped, given the constants of the overlays in it.
+func RejectsAllRows(filter query.Filter, wrapped source.Connector) bool {
+	for layer, isFound := source.As[*connector](wrapped); isFound; layer, isFound = source.As[*connector](layer.Connector) {
+		filter = layer.translateFilter(filter)
+	}
+	return filter.Kind == query.KindFalse
+}
+
 func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown {
 	classifier, hasClassifier := source.As[source.PredicateClassifier](c.Connector)
 	if !hasClassifier || c.constants.GetValue(predicate.Field) != nil {

@@ -29,7 +29,7 @@ func (c *connector) Capabilities() source.Capabilities { return c.capabilities }
 // Wrap returns inner with the source.Capabilities.SettingHashes of settings, or inner itself if all of them are zero.
 func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 	h := hasher{
-		SettingHashes: source.SettingHashes{ValueByField: map[string]uint64{}, PushdownByField: map[string]uint64{}},
+		SettingHashes: source.SettingHashes{ValueByField: map[string]uint64{}, PushdownByField: map[string]uint64{}, LaterByField: map[string]uint64{}},
 		capabilities:  inner.Capabilities(), values: settings.ListValues(),
 	}
 	for _, value := range h.values {
@@ -47,6 +47,9 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 	}
 	for alias, target := range settings.Aliases {
 		h.ValueByField[alias] += h.ValueByField[target]
+		if hash := h.LaterByField[target]; hash != 0 {
+			h.LaterByField[alias] = hash
+		}
 	}
 	if strings.HasPrefix(h.capabilities.CursorFormat, "rest time ") { // Such a source serves its own order as "oldest".
 		h.Common += h.TimeOrders + h.ValueByField[source.TimeField]

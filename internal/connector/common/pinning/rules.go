@@ -5,9 +5,13 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+	"go.yaml.in/yaml/v3"
+
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // rule adds a setting to the hashes of the streams that depend on it. Tokens store the result, so a rule must not change for a
@@ -59,6 +63,16 @@ func pinForFields(names ...string) rule {
 		for _, name := range names {
 			h.ValueByField[name] += s.computeHash()
 		}
+	}
+}
+
+// pinDocumentDates pins the setting since token format 7. It decides which objects a predicate on the time matches.
+func pinDocumentDates(h *hasher, s setting) {
+	var isEnabled bool
+	if yaml.Unmarshal([]byte(s.Text), &isEnabled) == nil && !isEnabled && s.Text != "" {
+		hash := xxh3.HashString("document_dates: false")
+		h.ValueByField[source.TimeField] += hash
+		h.LaterByField[source.TimeField] += hash
 	}
 }
 

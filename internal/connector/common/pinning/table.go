@@ -63,8 +63,7 @@ var ruleByPathByType = map[string]map[string]rule{
 	"directory": {
 		"path":           ignorePinnedByPlan, // It is the dataset name.
 		"max_file_bytes": ignorePinnedByPlan,
-
-		"document_dates": ignoreHarmless,
+		"document_dates": pinDocumentDates,
 	},
 	"gateway": nativeRuleByPath,
 	"native":  nativeRuleByPath,
@@ -189,8 +188,9 @@ var ruleByPathByType = map[string]map[string]rule{
 	},
 	"s3": {
 		// The bucket of url is the dataset name.
-		"url":    ignorePinnedByPlan,
-		"prefix": ignorePinnedByPlan,
+		"url":            ignorePinnedByPlan,
+		"prefix":         ignorePinnedByPlan,
+		"document_dates": pinDocumentDates,
 
 		"tls":            ignoreHarmless,
 		"proxy":          ignoreHarmless,
@@ -198,6 +198,5 @@ var ruleByPathByType = map[string]map[string]rule{
 		"region":         ignoreHarmless,
 		"max_file_bytes": ignorePinnedByPlan,
 		"requester_pays": ignoreHarmless,
-		"document_dates": ignoreHarmless, // It changes which objects match, and no position.
 	},
 }

@@ -64,8 +64,16 @@ type siteClient struct {
 // acquireSiteClient returns the client of the gateway at siteURLs, which the caller releases.
 func acquireSiteClient(settings *config.Source, environment source.Environment, o *options, siteURLs []*url.URL) (*siteClient, error) {
 	created := &siteClient{acceptsCompression: o.Compression != compressionOff, link: stripe.NewLink(site.HeartbeatInterval)}
+	// The client may hold either content of a file that changes meanwhile, so its digest covers the content before and after the read.
+	observed, fileContents := *settings, []string(nil)
+	observed.BeforeFileRead = func(path string) {
+		if settings.BeforeFileRead != nil {
+			settings.BeforeFileRead(path)
+		}
+		fileContents = append(fileContents, readFileContent(path))
+	}
 	for _, address := range siteURLs { // This also reads the entry's files, which opens no connection.
-		opened, err := openEndpoint(settings, environment, o, address, address.JoinPath("healthz"))
+		opened, err := openEndpoint(&observed, environment, o, address, address.JoinPath("healthz"))
 		if err != nil {
 			return nil, err
 		}
@@ -75,7 +83,7 @@ func acquireSiteClient(settings *config.Source, environment source.Environment, 
 		})
 	}
 	created.replySizes.Store(new(site.ReplySizes))
-	created.digest = computeSiteDigest(settings, environment, siteURLs)
+	created.digest = computeSiteDigest(settings, environment, siteURLs, fileContents)
 	sitePool.Lock()
 	defer sitePool.Unlock()
 	if sitePool.clientByDigest[created.digest] == nil {
@@ -99,7 +107,7 @@ func addStripeServer(link *stripe.Link, shared *endpoint, address *url.URL) *str
 	})
 }
 
-func computeSiteDigest(settings *config.Source, environment source.Environment, siteURLs []*url.URL) [sha256.Size]byte {
+func computeSiteDigest(settings *config.Source, environment source.Environment, siteURLs []*url.URL, fileContents []string) [sha256.Size]byte {
 	description := fmt.Appendf(nil, "%q %+v", siteURLs, environment)
 	if settings.Limits != (config.Limits{}) { // The limits of an entry apply to its own requests.
 		description = fmt.Appendf(description, " %q %+v", settings.Name, settings.Limits)
@@ -112,10 +120,14 @@ func computeSiteDigest(settings *config.Source, environment source.Environment, 
 	}
 	slices.Sort(lines)
 	for _, path := range settings.ListResolvedPaths() {
-		content, _ := os.ReadFile(path) // openEndpoint has reported a file that cannot be read.
-		lines = append(lines, string(content))
+		lines = append(lines, readFileContent(path))
 	}
-	return sha256.Sum256(fmt.Appendf(description, " %q", lines))
+	return sha256.Sum256(fmt.Appendf(description, " %q %q", lines, fileContents))
+}
+
+func readFileContent(path string) string {
+	content, _ := os.ReadFile(path) // openEndpoint reports a file that cannot be read.
+	return string(content)
 }
 
 func (c *siteClient) release() {

@@ -87,6 +87,9 @@ func (c *siteClient) Execute(ctx context.Context, request *site.Request, yield f
 	sizes := site.ParseReplySizes(reply.response.Header.Get(site.ReplySizesHeader))
 	c.replySizes.Store(&sizes)
 	c.link.ExpectPeakBytes(sizes.GetPeakBytes())
+	if len(c.replicas) > 1 {
+		return c.readFromAnyReplica(ctx, reply, yield)
+	}
 	return c.readReply(ctx, reply, yield)
 }
 

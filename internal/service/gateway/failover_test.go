@@ -142,3 +142,27 @@ func TestLossyLinkGetsStripesAndChangesNoRow(t *testing.T) {
 	}
 	walkers.Wait()
 }
+
+func TestStreamThatAReplicaWithAnEarlierFileRefusesIsReadFromAnother(t *testing.T) {
+	t.Parallel()
+	entry := serveCorpus(t).formatYAML(t)
+	remote := startSite(t, 3, entry, entry)
+	earlier, err := loadGateway(t, "", nameLinePattern.ReplaceAllString(entry, "name: a"), io.Discard)
+	require.NoError(t, err)
+	var currentCount atomic.Int64
+	remote.intercept.Store(new(func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if int64(replicaIndex) >= currentCount.Load() {
+			next = earlier
+		}
+		next.ServeHTTP(writer, request)
+	}))
+	node := newEngine(t, remote.entries...)
+	for _, order := range allOrders {
+		currentCount.Store(1)
+		expected := newWalk(newEngine(t, entry, entry), "kickback", order, 1000).readRows(t, math.MaxInt)
+		assert.Equal(t, expected, newWalk(node, "kickback", order, 5).readRows(t, math.MaxInt), order)
+		currentCount.Store(0)
+		err := newWalk(node, "kickback", order, 5).readPage(t.Context())
+		assert.True(t, isReconfigured(err), "%v", err)
+	}
+}

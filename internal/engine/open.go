@@ -340,13 +340,16 @@ func (w *openedWalk) authorize() error {
 			w.sources[index] = nil
 			continue
 		}
+		state := &w.token.State.Sources[index]
+		planned[index].IsUnread = state.RowCount == 0 && state.StreamFormat == 0 && !state.IsRestarted
+		w.token.Plan.HasProgress = w.token.Plan.HasProgress || state.RowCount > 0
 		limits := w.sources[index].Policy.GetDeclaredLimits()
 		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
 		planned[index].IsRemote = w.sources[index].capabilities.AppliesWholeFilter
 		if planned[index].IsFiltered {
 			planned[index].MaxLimit = w.sources[index].capabilities.MaxLimit
 		}
-		if w.token.State.Sources[index].Status != merge.Dropped && !w.caller.canRead(name) {
+		if state.Status != merge.Dropped && !w.caller.canRead(name) {
 			forbidden = append(forbidden, newForbiddenFailure(name))
 		}
 	}

@@ -62,8 +62,8 @@ type Capabilities struct {
 	ReportsStreamFormat bool
 	// MayOmitStreamFormat is true if a reply that has no format is valid in every format.
 	MayOmitStreamFormat bool
-	// GatewaySettings is set by the entry that a gateway has printed. It holds hashes of the settings there that a key of a time
-	// order depends on. Only that gateway reads it.
+	// GatewaySettings is set by the entry that a gateway has printed. It holds hashes of the settings there that a stream without
+	// a StreamFormat depends on.
 	GatewaySettings string
 
 	// OrderedBy is the order of OrderSource, if the configuration declares one.

@@ -48,6 +48,8 @@ type Plan struct {
 	SlotBudget int
 	// ReadSourceCount, unless it is zero, is about the greatest number of sources that the request reads. A token does not hold it.
 	ReadSourceCount int
+	// HasProgress is true if an earlier request has consumed a row. A token does not hold it.
+	HasProgress bool
 
 	// splits memoizes splitQuery, so a Plan is not safe for concurrent use.
 	splits []split
@@ -80,6 +82,8 @@ type Source struct {
 	IsCurrent bool
 	// IsScanned is true if Method has ClassSeekable although the source had no null_keys, because its gateway scans it.
 	IsScanned bool
+	// IsUnread is true if no earlier request has consumed a row of the source, or restarted it. A token does not hold it.
+	IsUnread bool
 	// MaxHintBytes is that of source.PageRequest. A token does not hold it.
 	MaxHintBytes int
 	// MaxConcurrency is set by SetLimits.
@@ -183,11 +187,11 @@ func (s *Source) setMethod(method iterator.Method, capabilities *source.Capabili
 }
 
 func (p *Plan) hashFormat(planned *Source, capabilities *source.Capabilities) uint32 {
-	return p.addSettingHashes(xxh3.HashString(capabilities.CursorFormat), planned, capabilities.SettingHashes)
+	return p.addSettingHashes(xxh3.HashString(capabilities.CursorFormat), planned, capabilities.SettingHashes, capabilities.GatewaySettings)
 }
 
 // addSettingHashes returns Source.FormatHash, given hash, that of the cursor format.
-func (p *Plan) addSettingHashes(hash uint64, planned *Source, hashes *source.SettingHashes) uint32 {
+func (p *Plan) addSettingHashes(hash uint64, planned *Source, hashes *source.SettingHashes, gatewaySettings string) uint32 {
 	width := FormatHashWidth
 	if p.IsFormat1 {
 		width = format1FormatHashWidth
@@ -198,7 +202,7 @@ func (p *Plan) addSettingHashes(hash uint64, planned *Source, hashes *source.Set
 			hash += hashes.HashField(field.Name, field.Pushdown != query.PushdownNone && planned.Method.CursorType != source.CursorKeyset)
 		}
 	}
-	return uint32(hash) & (1<<width - 1)
+	return uint32(hash+p.hashGatewaySettings(planned, gatewaySettings, hashes)) & (1<<width - 1)
 }
 
 // requiresText reports whether every row that passes filter contains one of its words.
@@ -252,7 +256,7 @@ func (p *Plan) Define(index int, connector source.Connector) *stream.Definition 
 	definition.Window = planned.Window
 	if definition.Capabilities.AppliesWholeFilter {
 		definition.PinnedQuery = stream.PinnedQuery{Query: p.Query, SourceName: planned.Name, Schema: planned.Schema, Filter: filters.pushed}
-		definition.GatewaySettings = planned.GatewaySettings
+		definition.GatewaySettings = p.selectGatewaySettings(planned, &definition.Capabilities)
 		definition.MaxContinuationBytes = iterator.GetMaxBytes(planned.Method, iterator.DetailFull, planned.MaxCursorBytes, planned.MaxIDBytes)
 	}
 	definition.SourceCount = cmp.Or(p.ReadSourceCount, len(p.Sources))
@@ -341,7 +345,8 @@ func (p *Plan) CheckSource(index int, capabilities *source.Capabilities) *source
 		return source.Errorf(api.SourceReconfigured, "it no longer reads the field %q by the rules with which the search began", source.TimeField)
 	}
 	switch {
-	case p.hashFormat(planned, capabilities) != planned.FormatHash && !p.isGuarded(index, capabilities) && !p.LacksLaterSettings(index, capabilities):
+	case p.hashFormat(planned, capabilities) != planned.FormatHash && !p.isGuarded(index, capabilities) &&
+		!p.LacksLaterSettings(index, capabilities) && !p.differsOnlyInGatewaySettings(planned, capabilities):
 		return source.Errorf(api.SourceReconfigured, "its type, the settings that define its cursors, or those of a field that the search reads changed")
 	case planned.checkScope(capabilities) != nil:
 		return planned.checkScope(capabilities)

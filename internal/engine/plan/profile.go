@@ -257,7 +257,7 @@ func (r *Restorer) restoreFormatHash(planned *Source, profile *Profile, method *
 	planned.FormatHash = r.plan.addSettingHashes(uint64(method.CursorHash), planned, &source.SettingHashes{
 		Common: profile.CommonHash, TimeOrders: profile.TimeOrdersHash,
 		ValueByField: profile.ValueHashes, PushdownByField: profile.PushdownHashes,
-	})
+	}, profile.GatewaySettings)
 }
 
 // RestorePageSize repeats Plan.AdoptPageSize for planned, which was restored from profile. It takes only the cursor

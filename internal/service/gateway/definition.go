@@ -90,7 +90,7 @@ func (s *siteStream) define(ctx context.Context) error {
 	s.definition = defineStream(method, s.wrapping.IsGuarded)
 	s.adoptWindow()
 	if !target.isGateway() && s.asked.RuleRevision != source.RuleRevisionFormat6 {
-		s.adaptations = filter.describeAdaptations(s.definition.Capabilities.Schema)
+		s.adaptations = s.appendOverlayFields(filter.describeAdaptations(s.definition.Capabilities.Schema), filter.PinnedSchema)
 	}
 	s.lacksGuard = s.dependsOnLaterSetting()
 	return s.checkEntrySettings()

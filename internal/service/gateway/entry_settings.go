@@ -15,11 +15,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// A token with a frontier has no space for the source.StreamFormat of each source. The printed entry therefore holds
-// the hashes of the settings on which a key depends, the node's catalog pins them, and each stream sends them back.
-
-// streamSettingsName is the name of the hash that applies to every filter. No field has this name.
-const streamSettingsName = "*"
+// A token has no source.StreamFormat for a source that it has not read, and with a frontier it has no space for one. The printed entry
+// therefore holds the hashes of the settings, the node's plan or catalog pins them, and such a stream sends them back.
 
 func formatSettingHash(hash uint64) string {
 	if hash == 0 {
@@ -82,17 +79,16 @@ func (u *upstream) listScopes() []uint64 {
 	return []uint64{0}
 }
 
-// formatSettings returns source.Capabilities.GatewaySettings for the entry of u. It is empty if they do not decide
-// whether a key is valid.
+// formatSettings returns source.Capabilities.GatewaySettings for the entry of u.
 func (u *upstream) formatSettings() string {
-	if !u.capabilities.Sortable || u.capabilities.KeyNeedsStreamFormat() {
-		return ""
-	}
-	hashes := url.Values{streamSettingsName: {u.hashKeySettings(u.listScopes()[0])}}
+	hashes := url.Values{source.GatewayStreamKey: {u.hashKeySettings(u.listScopes()[0])}}
 	for _, field := range u.capabilities.Schema {
 		if hash := u.hashField(field.Name); hash != 0 {
 			hashes.Set(field.Name, formatSettingHash(hash))
 		}
+	}
+	if u.capabilities.KeyNeedsStreamFormat() {
+		return hashes.Encode() + source.GatewayFormatSuffix
 	}
 	return hashes.Encode()
 }
@@ -105,7 +101,7 @@ func (s *siteStream) checkEntrySettings() error {
 	}
 	target := s.upstream
 	pinned, err := url.ParseQuery(s.asked.GatewaySettings)
-	isPinnedScope := func(scope uint64) bool { return target.hashKeySettings(scope) == pinned.Get(streamSettingsName) }
+	isPinnedScope := func(scope uint64) bool { return target.hashKeySettings(scope) == pinned.Get(source.GatewayStreamKey) }
 	isChangedField := func(name string) bool {
 		earlierHash := s.definition.Capabilities.SettingHashes.HashField(name, false)
 		return formatSettingHash(target.hashField(name)) != pinned.Get(name) &&
@@ -114,7 +110,7 @@ func (s *siteStream) checkEntrySettings() error {
 	if err != nil || !slices.ContainsFunc(target.listScopes(), isPinnedScope) ||
 		slices.ContainsFunc(s.listFilterFields(), isChangedField) {
 		return source.Errorf(api.SourceReconfigured, "its settings differ from those in the entry that the search has pinned; "+
-			"undo the change, or replace the entry with the one that --print-sources prints, run `fedsearch catalog` and restart the source")
+			"undo the change, or replace the entry with the one that --print-sources prints, update the catalog if there is one, and restart the source")
 	}
 	s.definition.GatewaySettings = target.capabilities.GatewaySettings // A further gateway checks its own.
 	return nil

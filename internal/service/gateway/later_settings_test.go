@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -47,7 +48,11 @@ func TestStoredTokenThatLacksASettingContinuesAsUnverified(t *testing.T) {
 		"document_dates at gateway": {files, entrySettings{"document_dates": "no"}, "time>=2024-01-01", "lorem", true},
 		"markup at gateway":         {mail, entrySettings{"fields.text.markup": false}, "body:kickback", "subject:kickback", true},
 	} {
-		original := newRoutedEngine(t, test.entry.formatYAML(t), test.hasGateway)
+		entry := test.entry.formatYAML(t)
+		if test.hasGateway { // The plan of such a walk does not cover these.
+			entry = regexp.MustCompile(`(?m)^ +settings: .*\n`).ReplaceAllString(startGateway(t, "source_timeout: 1m", entry).entry, "")
+		}
+		original := newEngine(t, entry)
 		changed := newRoutedEngine(t, test.entry.merge(test.changed).formatYAML(t), test.hasGateway)
 		for text, expectedSources := range map[string][]string{test.readingText: {"a"}, test.otherText: nil} {
 			request := startFormat6Walk(t, original, text)

@@ -296,3 +296,53 @@ func TestChangeOfASettingKeepsTheRowsOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The first page ends with the first row of source a, which is read directly and never changes.
+func TestChangeIsNoticedBeforeASourceIsRead(t *testing.T) {
+	t.Parallel()
+	mail, files := serveCorpus(t), serveCorpusFiles(t)
+	for name, test := range map[string]struct {
+		entry, changed entrySettings
+		text           string
+		isRefused      bool
+	}{
+		"constant":                 {mail, entrySettings{"constants.site": "lyon"}, "site:paris", true},
+		"alias target":             {mail, entrySettings{"aliases.body": "subject"}, "body:kickback", true},
+		"markup":                   {mail, entrySettings{"fields.text.markup": false}, `"wire transfer"`, true},
+		"document_dates":           {files, entrySettings{"document_dates": false}, "time<2024-02-01", true},
+		"prefix":                   {files, entrySettings{"prefix": "mail/1"}, "*", true},
+		"unread constant":          {mail, entrySettings{"constants.site": "lyon"}, "kickback", false},
+		"added field and pushdown": {mail, entrySettings{"constants.team": "legal", "fields.text.pushdown": "exact"}, "kickback", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			change := &settingChange{changed: test.changed}
+			before, after := startDeployment(t, test.entry, change, false), startDeployment(t, test.entry, change, true)
+			for route, change := range listRouteChanges(t, before, after) {
+				if route == "direct" {
+					continue
+				}
+				request := api.SearchRequest{Query: test.text, PageSize: new(1)}
+				original := newEngine(t, before.direct, change.before)
+				resumed := api.SearchRequest{PageToken: fetchPage(t, original, request).NextPageToken, PageSize: new(100)}
+				expected, _, err := readRemainingRows(t, original, resumed)
+				require.NoError(t, err)
+				for state, entry := range change.afterByName {
+					node := newEngine(t, before.direct, entry)
+					rows, _, err := readRemainingRows(t, node, resumed)
+					// An outer gateway has one hash for all settings of the inner one.
+					if test.isRefused || route == "nested" && state != "stale" {
+						require.True(t, isReconfigured(err), "%s, %s: %v", route, state, err)
+					} else {
+						require.NoError(t, err, "%s, %s", route, state)
+						assert.Equal(t, listRowIDs(expected), listRowIDs(rows), "%s, %s", route, state)
+					}
+					restarted := resumed
+					restarted.RestartSources = []string{"b"}
+					_, _, err = readRemainingRows(t, node, restarted)
+					require.NoError(t, err, "%s, %s, restarted", route, state)
+				}
+			}
+		})
+	}
+}

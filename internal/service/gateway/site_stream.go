@@ -45,7 +45,7 @@ type siteStream struct {
 	// format is that of the request, or else of the first batch.
 	format          source.StreamFormat
 	isFormatChecked bool
-	// adaptations is the result of describeAdaptations, if the format covers it.
+	// adaptations describes what the source and the overlays make of the pinned fields, if the format covers that.
 	adaptations []byte
 	// lacksGuard is true if a change of a setting since the first page may have gone unnoticed.
 	lacksGuard bool

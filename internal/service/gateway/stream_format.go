@@ -59,6 +59,18 @@ func (s *siteStream) listFilterFields() []string {
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
+// appendOverlayFields appends the constants and the aliases that the entries in front of the gateway define for the fields of pinned.
+func (s *siteStream) appendOverlayFields(description []byte, pinned query.Schema) []byte {
+	for _, added := range s.asked.Overlays {
+		for _, element := range slices.Concat(added.Constants, added.Aliases) {
+			if _, isRead := pinned.Find(element.Name); isRead {
+				description = fmt.Appendf(description, " overlay %q %q", element.Name, element.Value)
+			}
+		}
+	}
+	return description
+}
+
 // appendCursorSettings appends what else gives the cursors of definition their meaning.
 func appendCursorSettings(description []byte, definition *stream.Definition) []byte {
 	description = definition.Pushed.AppendJSON(description)

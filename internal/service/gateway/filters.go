@@ -102,7 +102,7 @@ func (f *requestFilter) divide(conditions query.Filter, connector source.Connect
 	}
 	adaptor := f.getAdaptor(connector)
 	if _, hasClassifier := source.As[source.PredicateClassifier](connector); conditions.Kind != query.KindTrue {
-		split = splitWhole(query.And(adaptor.getFilter(), f.adapt(conditions, adaptor.schema)), adaptor.schema, connector)
+		split = splitWhole(query.And(adaptor.getFilter(), f.adapt(clearRangeBounds(conditions), adaptor.schema)), adaptor.schema, connector)
 	} else if hasClassifier {
 		split = splitWhole(adaptor.getFilter(), adaptor.schema, connector)
 	} else {
@@ -112,6 +112,15 @@ func (f *requestFilter) divide(conditions query.Filter, connector source.Connect
 		return split, source.Errorf(api.SourceReconfigured, "it no longer searches the field %.64q as the entry says; %s", name, reprintAdvice)
 	}
 	return split, nil
+}
+
+// clearRangeBounds returns conditions without query.Predicate.IsRangeBound. They restrict the whole stream, and only its iterator bounds a request.
+func clearRangeBounds(conditions query.Filter) query.Filter {
+	return conditions.MapPredicates(func(leaf query.Filter) query.Filter {
+		predicate := *leaf.Predicate
+		predicate.IsRangeBound = false
+		return query.NewFilter(predicate)
+	})
 }
 
 func splitWhole(whole query.Filter, schema query.Schema, connector source.Connector) (split splitFilter) {

@@ -135,7 +135,8 @@ func (w *walker) checkTieOrder(walks ...walk) {
 		w.addFault("orders_ties_by_id: false", "rows with equal times do not follow their ids, so searches would be refused or lose rows")
 	case w.capabilities.OrdersTiesByID && !isOrdered:
 		w.addAdvice("", "rows with equal times do not follow their ids, so a page that starts among them takes further requests")
-	case !w.capabilities.OrdersTiesByID && isOrdered && isREST && pairCount >= minOrderedRows && w.capabilities.CursorType != source.CursorKeyset:
+	case !w.capabilities.OrdersTiesByID && isOrdered && isREST && pairCount >= minOrderedRows &&
+		(w.capabilities.CursorType != source.CursorKeyset || w.capabilities.RangeCursors != nil):
 		w.addAdvice("orders_ties_by_id: true, if the API guarantees that order", "all %d pairs of rows with equal times follow their ids", pairCount)
 	}
 }

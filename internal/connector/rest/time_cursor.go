@@ -11,15 +11,19 @@ import (
 const (
 	// The two highest bits of offsetWidth hold timeCursor.followsUntimedRow and marksUntimedRows.
 	secondsWidth, nanosecondsWidth, idHashWidth, offsetWidth = 39, 30, 32, 27
-	tieSetWidth, successorWidth                              = 63, 31
-	// The offset of a cursor with a tieSet starts with a flag, which says that timeCursor.consumedCount takes its next bits.
-	consumedCountWidth, countedOffsetWidth = 6, offsetWidth - 3 - consumedCountWidth
+	tieSetWidth                                              = 63
 	// A cursor has minTimeCursorBytes unless other rows share its time.
 	minTimeCursorBytes = (secondsWidth + nanosecondsWidth + idHashWidth + offsetWidth) / 8
 	maxTimeCursorBytes = minTimeCursorBytes + (1+tieSetWidth)/8
-	// The cursor of a restarted run has a length of its own, which a release that would not mark its rows refuses.
-	restartCountWidth, restartedSuccessorWidth = 3, 22
-	restartedTimeCursorBytes                   = minTimeCursorBytes + (restartCountWidth+1+2*restartedSuccessorWidth)/8
+	// In a cursor of that size, the bit countedFlag of the offset says that it has timeCursor.consumedCount. Beside a tieSet, that count takes
+	// the next shortCountWidth bits of the offset.
+	countedFlag                         = 1 << (offsetWidth - 3)
+	shortCountWidth, countedOffsetWidth = 6, offsetWidth - 3 - shortCountWidth
+	// These are the widths in the cursor of a long run.
+	restartCountWidth, longCountWidth, successorWidth = 2, 20, 20
+	// These are those of token format 6, in which the cursor of a restarted run has a length of its own.
+	format6RestartCountWidth, format6SuccessorWidth, format6RestartedSuccessorWidth = 3, 31, 22
+	restartedTimeCursorBytes                                                        = minTimeCursorBytes + (format6RestartCountWidth+1+2*format6RestartedSuccessorWidth)/8
 	// maxRestartCount is the number of restarts after which a run is tested for an order that differs between requests.
 	maxRestartCount = 3
 	// secondsBias makes the Unix time of the year 0 positive.
@@ -47,7 +51,8 @@ type timeCursor struct {
 
 	hasTieSet bool
 	consumed  tieSet
-	// consumedCount is the number of consumed rows in the run, or zero if that is unknown. Any further member has been inserted.
+	// consumedCount is the number of consumed rows of the run, or zero if that is unknown. Any further member of
+	// consumed has been inserted, and any further row before the anchor of a long run may be unread.
 	consumedCount int
 
 	// successorHashes identify the two rows after the anchor. They are zero if the cursor does not record them.
@@ -60,13 +65,6 @@ type timeCursor struct {
 
 // isAtRestart reports whether t precedes the first row of a run that is delivered again.
 func (t timeCursor) isAtRestart() bool { return t.restartCount > 0 && t.successorHashes == [2]uint32{} }
-
-func getSuccessorWidth(restartCount int) int {
-	if restartCount > 0 {
-		return restartedSuccessorWidth
-	}
-	return successorWidth
-}
 
 // newCursorBefore returns the position before the first row that has the time instant.
 func newCursorBefore(instant time.Time) timeCursor { return timeCursor{time: instant, hasTieSet: true} }
@@ -95,35 +93,28 @@ func (t timeCursor) encode() []byte {
 	writer.WriteBits(uint64(t.anchorHash), idHashWidth)
 	writer.WriteBool(t.followsUntimedRow)
 	writer.WriteBool(t.marksUntimedRows)
-	t.writeOffset(&writer)
-	if t.isAnchorOnly() {
-		return writer.Finish()
-	}
-	if t.restartCount > 0 {
-		writer.WriteBits(uint64(t.restartCount), restartCountWidth)
-	} else {
-		writer.WriteBool(t.hasTieSet)
-	}
-	if t.hasTieSet {
+	offset := uint64(min(t.offset, countedFlag-1))
+	switch {
+	case t.isAnchorOnly():
+		writer.WriteBits(offset, offsetWidth-2)
+	case t.hasTieSet:
+		if t.consumedCount > 0 && offset < 1<<countedOffsetWidth {
+			offset |= countedFlag | uint64(t.consumedCount)<<countedOffsetWidth
+		}
+		writer.WriteBits(offset, offsetWidth-2)
+		writer.WriteBool(true)
 		writer.WriteBits(uint64(t.consumed), tieSetWidth)
-		return writer.Finish()
-	}
-	writer.WriteBool(t.isSecondPass)
-	for _, hash := range t.successorHashes {
-		writer.WriteBits(uint64(hash), getSuccessorWidth(t.restartCount))
+	default:
+		writer.WriteBits(offset|countedFlag, offsetWidth-2)
+		writer.WriteBool(false)
+		writer.WriteBool(t.isSecondPass)
+		writer.WriteBits(uint64(t.restartCount), restartCountWidth)
+		writer.WriteBits(uint64(min(t.consumedCount, 1<<longCountWidth-1)), longCountWidth)
+		for _, hash := range t.successorHashes {
+			writer.WriteBits(uint64(hash), successorWidth)
+		}
 	}
 	return writer.Finish()
-}
-
-func (t timeCursor) writeOffset(writer *bitstream.Writer) {
-	switch {
-	case !t.hasTieSet:
-		writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-2)-1)), offsetWidth-2)
-	case t.consumedCount == 0 || t.offset >= 1<<countedOffsetWidth:
-		writer.WriteBits(uint64(min(t.offset, 1<<(offsetWidth-3)-1)), offsetWidth-2)
-	default:
-		writer.WriteBits(uint64(1<<consumedCountWidth|t.consumedCount)<<countedOffsetWidth|uint64(t.offset), offsetWidth-2)
-	}
 }
 
 func isTimeCursorLength(byteCount int) bool {
@@ -142,26 +133,37 @@ func decodeTimeCursor(text string) (timeCursor, error) {
 		marksUntimedRows:  reader.ReadBool(),
 		offset:            int64(reader.ReadBits(offsetWidth - 2)),
 	}
-	if len(text) == minTimeCursorBytes {
-		return decoded, nil
-	}
-	if len(text) == restartedTimeCursorBytes {
-		decoded.restartCount = int(reader.ReadBits(restartCountWidth))
-	} else {
-		decoded.hasTieSet = reader.ReadBool()
-	}
-	if decoded.hasTieSet {
-		decoded.consumed = tieSet(reader.ReadBits(tieSetWidth))
-		if prefix := int(decoded.offset >> countedOffsetWidth); prefix >= 1<<consumedCountWidth {
-			decoded.consumedCount, decoded.offset = prefix-1<<consumedCountWidth, decoded.offset&(1<<countedOffsetWidth-1)
+	isCounted := decoded.offset&countedFlag != 0
+	switch {
+	case len(text) == minTimeCursorBytes:
+	case len(text) == restartedTimeCursorBytes:
+		decoded.restartCount, decoded.isSecondPass = min(int(reader.ReadBits(format6RestartCountWidth)), maxRestartCount), reader.ReadBool()
+		decoded.readSuccessors(reader, format6RestartedSuccessorWidth)
+	case reader.ReadBool():
+		decoded.hasTieSet, decoded.consumed = true, tieSet(reader.ReadBits(tieSetWidth))
+		if isCounted {
+			decoded.consumedCount, decoded.offset = int(decoded.offset-countedFlag)>>countedOffsetWidth, decoded.offset&(1<<countedOffsetWidth-1)
 		}
-		return decoded, nil
-	}
-	decoded.isSecondPass = reader.ReadBool()
-	for index := range decoded.successorHashes {
-		decoded.successorHashes[index] = uint32(reader.ReadBits(getSuccessorWidth(decoded.restartCount)))
+	case isCounted:
+		decoded.offset, decoded.isSecondPass = decoded.offset-countedFlag, reader.ReadBool()
+		decoded.restartCount, decoded.consumedCount = int(reader.ReadBits(restartCountWidth)), int(reader.ReadBits(longCountWidth))
+		decoded.readSuccessors(reader, successorWidth)
+	default:
+		decoded.isSecondPass = reader.ReadBool()
+		decoded.readSuccessors(reader, format6SuccessorWidth)
 	}
 	return decoded, nil
+}
+
+// readSuccessors reads t.successorHashes at width bits each, and keeps their first successorWidth bits.
+func (t *timeCursor) readSuccessors(reader *bitstream.Reader, width int) {
+	for index := range t.successorHashes {
+		hash := uint32(reader.ReadBits(width))
+		if hash > endOfRunHash {
+			hash = max(hash>>(width-successorWidth), endOfRunHash+1)
+		}
+		t.successorHashes[index] = hash
+	}
 }
 
 // tieSet is a subset of a known run of rows, in about one bit for each row of the run. It is a vector over GF(2) whose

@@ -25,7 +25,7 @@ func (c *connector) selectEntries(ctx context.Context, request source.PageReques
 	if !isMoved {
 		selected = window.selectEntries()
 	}
-	if window.isUnverified {
+	if window.isUnverified || isMoved {
 		reportUnverified(request)
 	}
 	switch start, _ := window.findRun(window.position.time); {
@@ -69,45 +69,62 @@ func (c *connector) findLastEarlierOffset(ctx context.Context, window *timeWindo
 	return start, nil
 }
 
-// hasPositionMoved reports whether a position in a long run is not among as many ties as preceded it when it was stored. Unread ties
-// may then precede the rows that identify it.
+// hasPositionMoved reports whether more ties precede a position in a long run than were consumed, so that some of them are unread. If fewer
+// do, it lowers the count of the position.
 func (c *connector) hasPositionMoved(ctx context.Context, request source.PageRequest, window *timeWindow, sent call) (bool, error) {
-	position := window.position
-	maxConsumedCount := int(position.offset) + tieOverlap + 1
-	// After the last restart, further insertions before the position must not keep the walk inside this run.
-	if position.successorHashes == [2]uint32{} || position.isSecondPass || position.restartCount == maxRestartCount ||
-		window.nullKeys == "" || window.readsByOffset(position.time) {
+	position := &window.position
+	if position.hasTieSet || position.consumedCount == 0 {
 		return false, nil
 	}
 	start, end := window.findRun(position.time)
-	next := window.findSuccessor(start, end)
+	next, counted := window.findSuccessor(start, end), window
 	switch {
 	case next >= 0 && (start > 0 || position.offset == 0):
-		return next-start > maxConsumedCount, nil
-	case next >= 0 && next <= tieOverlap+1, maxConsumedCount > maxRecountReplies*c.maxPageSize, start == len(window.rows):
+	case next == tieOverlap+1 && !position.isSecondPass, start == len(window.rows), position.consumedCount > maxRecountReplies*c.maxPageSize:
 		return false, nil
+	default:
+		var err error
+		if counted, err = c.readRunStart(ctx, request, window, sent); err != nil || counted == nil {
+			return err == nil, err
+		}
+		start, end = counted.findRun(position.time)
+		if next = counted.findSuccessor(start, end); next < 0 {
+			return start < end && counted.holdsConsumedTies(), nil
+		}
 	}
-	recount := *window
-	recount.clearRows()
-	sent.offset, sent.limit = 0, c.maxPageSize
-	for range maxRecountReplies + 1 {
+	count := counted.countTies(start, next)
+	isMoved := count > position.consumedCount
+	position.consumedCount = count
+	return isMoved, nil
+}
+
+// holdsConsumedTies reports whether w, which has the start of the run of its position, reaches the rows that identify it.
+func (w *timeWindow) holdsConsumedTies() bool {
+	start, end := w.findRun(w.position.time)
+	return w.endsRun(end) || w.countTies(start, end) > w.position.consumedCount+len(w.position.successorHashes)
+}
+
+// readRunStart returns a window from the start of the run of the position of window. It returns nil if ties have moved between two replies.
+func (c *connector) readRunStart(ctx context.Context, request source.PageRequest, window *timeWindow, sent call) (_ *timeWindow, err error) {
+	run := *window
+	run.clearRows()
+	if sent.offset, err = c.findLastEarlierOffset(ctx, window, sent, 0); err != nil {
+		return nil, err
+	}
+	sent.limit = c.maxPageSize
+	for range 2 * maxRecountReplies { // Replies may be short.
 		read, err := c.readNonEmptyPage(ctx, sent)
-		if err != nil {
-			return false, err
+		if err != nil || c.appendRows(&run, read, request.Order) != nil { // The restart reports any other fault of the rows.
+			return nil, err
 		}
-		if c.appendRows(&recount, read, request.Order) != nil {
-			return true, nil // Ties have moved between two replies. The restart reports any other fault.
-		}
-		start, end = recount.findRun(position.time)
-		if end-start > maxConsumedCount+len(position.successorHashes) || recount.endsRun(end) {
-			next = recount.findSuccessor(start, end)
-			return start < end && (next < 0 || next-start > maxConsumedCount), nil
+		if run.holdsConsumedTies() {
+			break
 		}
 		if sent, err = c.buildFollowingCall(read); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
-	return false, nil
+	return &run, nil
 }
 
 // restartRun returns the selection that delivers the run of the position again. It fails if that might never end.

@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // timePagedSource is a sortedAPI with an engine that pages it by time.
@@ -43,12 +46,12 @@ func forEachTimePaging(t *testing.T, mock sortedAPI, entry sortedEntry, tieDecla
 var bothTieDeclarations = []bool{false, true}
 
 func TestMovedTiesOfALongRunLoseNoRow(t *testing.T) {
-	forEachTimePaging(t, sortedAPI{}, sortedEntry{}, []bool{false}, func(t *testing.T, paged *timePagedSource) {
-		// Each move has the index of its first row, its number of rows, and their new rank.
-		for _, move := range [][3]int{{25, 10, 1}, {70, 1, -1}, {29, 3, 1}, {40, 30, -1}} {
-			paged.server.applyChange(func() { paged.rows = listSortedRows(0, 110, 100) })
-			reader := newPageReader(api.OrderOldest, 30)
-			reader.readRows(t, paged.node, 30)
+	forEachTimePaging(t, sortedAPI{}, sortedEntry{filter: ", time_margin: 1s"}, []bool{false}, func(t *testing.T, paged *timePagedSource) {
+		// Each move has the index of its first row, its number of rows, their new rank, and the number of rows that are read before it.
+		for _, move := range [][4]int{{25, 10, 1, 30}, {70, 1, -1, 30}, {29, 3, 1, 30}, {40, 30, -1, 30}, {125, 10, 1, 130}, {170, 1, -1, 130}} {
+			paged.server.applyChange(func() { paged.rows = listSortedRows(0, 210, 100) })
+			reader := newPageReader(api.OrderOldest, move[3])
+			reader.readRows(t, paged.node, move[3])
 			paged.server.applyChange(func() {
 				for index := range move[1] {
 					paged.rows[move[0]+index].rank = move[2]
@@ -146,4 +149,30 @@ func TestFalseOrderOfTiesGivesNoPreviousPage(t *testing.T) {
 		require.NoError(t, reader.err)
 		assert.Equal(t, "unordered_ties", string(reader.lastPage.NoPreviousReason))
 	})
+}
+
+func TestLongRunCursorsOfFormat6KeepTheirRows(t *testing.T) {
+	t.Parallel()
+	mock := &sortedAPI{rows: listSortedRows(0, 70, 70)}
+	opened := openConnector(t, startAPI(t, mock.serve).url, sortedEntry{style: "time", settings: "null_keys: none"}.format())
+	for _, isRestarted := range []bool{false, true} {
+		var writer bitstream.Writer
+		writer.WriteBits(sortedAPIStartTime+secondsBias, secondsWidth)
+		writer.WriteBits(0, nanosecondsWidth)
+		writer.WriteBits(uint64(uint32(xxh3.HashString("deleted"))), idHashWidth)
+		writer.WriteBits(27, offsetWidth)
+		width := 31
+		if isRestarted {
+			width = 22
+			writer.WriteBits(0b0010, 4)
+		} else {
+			writer.WriteBits(0, 2)
+		}
+		writer.WriteBits(xxh3.HashString("31")>>(64-width), width)
+		writer.WriteBits(xxh3.HashString("32")>>(64-width), width)
+		rows, err := walkRows(t, opened, source.PageRequest{Cursor: source.NewCursor(string(writer.Finish())), UsesContract: true})
+		require.NoError(t, err)
+		assert.Equal(t, mock.listIDs()[30:], listIDs(rows))
+		assert.Equal(t, isRestarted, rows[0].mayRepeat)
+	}
 }

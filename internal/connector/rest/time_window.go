@@ -80,6 +80,15 @@ func (w *timeWindow) findStatedTime(end int) int {
 	return index
 }
 
+// countTies returns the number of rows from start, where a run starts, to end. It leaves out the first ones that state no time, since they may
+// belong to an earlier run.
+func (w *timeWindow) countTies(start, end int) int {
+	for start < end && !w.rows[start].hasStatedTime && hasFourDigitYear(w.rows[start].time) {
+		start++
+	}
+	return end - start
+}
+
 // getRestartCount returns timeCursor.restartCount for the run of the row at index.
 func (w *timeWindow) getRestartCount(index int) int {
 	if w.rows[index].time.Equal(w.position.time) {
@@ -186,6 +195,9 @@ func (w *timeWindow) convertAnchorToTieSet(start, end int) timeCursor {
 func (w *timeWindow) selectAfterAnchor(start, end int, hasRunStart bool) selection {
 	position := w.position
 	var entries []entry
+	if position.hasTieSet { // Its count includes the members after the anchor.
+		w.position.consumedCount = 0
+	}
 	w.position.hasTieSet = false // A retry goes on by the anchor, since a tieSet leads back to the start of the run.
 	w.isUnverified = w.isUnverified || !position.isAnchorOnly() || end-start > 1
 	next := w.findSuccessor(start, end)
@@ -359,6 +371,11 @@ func (w *timeWindow) buildLongRunEntries(next, start, end int) []entry {
 			offset:          max(precedingRowCount-tieOverlap, 0),
 			successorHashes: [2]uint32{w.getSuccessorHash(index+1, end), w.getSuccessorHash(index+2, end)},
 		}
+		if start > 0 || w.position.offset == 0 {
+			cursor.consumedCount = w.countTies(start, index+1)
+		} else if w.position.consumedCount > 0 && row.time.Equal(w.position.time) {
+			cursor.consumedCount = w.position.consumedCount + index + 1 - next
+		}
 		added := w.buildEntry(index, cursor)
 		if index == end-1 && row.hasStatedTime && hasFourDigitYear(row.time) {
 			afterRun := newCursorAfter(row.time, w.direction)
@@ -395,7 +412,7 @@ func (w *timeWindow) buildEntry(index int, cursor timeCursor) entry {
 func (w *timeWindow) getSuccessorHash(index, end int) uint32 {
 	switch {
 	case index < end:
-		return max(uint32(w.rows[index].idHash>>(64-getSuccessorWidth(w.getRestartCount(index)))), endOfRunHash+1)
+		return max(uint32(w.rows[index].idHash>>(64-successorWidth)), endOfRunHash+1)
 	case w.endsRun(end):
 		return endOfRunHash
 	default:

@@ -27,6 +27,20 @@ Wrong guesses:
 - Verifying a page by all its ids. The rows that a rounded bound admits are ties of an earlier time, and differ between two
   requests. Only the last run is compared.
 
+## Which of the two proofs serves a source
+The engine's keyed proof compares ids, and is exact among any number of ordered ties. Among unordered ties it has only a digest, so it marks a
+run after any change, and refuses one that differs between requests. That is how PostgreSQL sorts under different limits.
+
+| option | outcome |
+| --- | --- |
+| The engine for every new search | Rejected on paper. An API that reorders short runs works with the vector above, and would be refused. |
+| The engine for every new search, with short runs sorted by the connector | Rejected on paper. It changes the API's order, and a stable offset inside a sorted run is a second logic again. |
+| Ids in the connector's cursor | Rejected on paper: a third copy of the comparison, and of the test of a false declaration. |
+| **The engine if the entry has `orders_ties_by_id` and pushes `time`** | Chosen. The connector then only passes an offset through (`RangeCursors`). The method's cursor type tells such a search from a stored one. |
+
+Sources without the declaration, partitions, stored tokens and gateway entries of 0.7.0 keep the connector's cursors. Those now count their consumed ties, in
+bits that an offset never reached and that the successors' hashes gave up (20 bits each instead of 31).
+
 ## Offsets past hidden rows
 No row can confirm such an offset, so no cursor holds one. One call passes the hidden rows, and then reads the empty pages
 again. With a doubling limit, 3 visible rows among 2,500 take fewer than 40 requests at `max_page_size` 20. Rejected on paper:
@@ -35,4 +49,5 @@ comparing `X-Total-Count`, which every insertion changes.
 ## A cursor that stops before the total
 Counting rows in the cursor finds a result cap. But a list that is read newest first, with arrivals and retention, also ends
 short of both its first and its last total, and the two totals can even be equal. So a shortfall starts a second pass without
-rows, and only the same count twice is a cap. It costs up to 9 bytes in the cursor. A walk that was short by chance pays one more pass.
+rows, and only the same count twice is a cap. It costs up to 9 bytes in the cursor. Any other result expires the cursor, so that the engine
+seeks its position again: the cap may have been lifted. A walk that was short by chance pays two more passes.

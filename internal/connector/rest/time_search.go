@@ -93,9 +93,8 @@ func (c *connector) hasPositionMoved(ctx context.Context, request source.PageReq
 		}
 	}
 	count := counted.countTies(start, next)
-	isMoved := count > position.consumedCount
-	position.consumedCount = count
-	return isMoved, nil
+	position.consumedCount = min(position.consumedCount, count)
+	return count > position.consumedCount, nil
 }
 
 // holdsConsumedTies reports whether w, which has the start of the run of its position, reaches the rows that identify it.

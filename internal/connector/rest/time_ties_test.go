@@ -48,8 +48,8 @@ var bothTieDeclarations = []bool{false, true}
 func TestMovedTiesOfALongRunLoseNoRow(t *testing.T) {
 	forEachTimePaging(t, sortedAPI{}, sortedEntry{filter: ", time_margin: 1s"}, []bool{false}, func(t *testing.T, paged *timePagedSource) {
 		// Each move has the index of its first row, its number of rows, their new rank, and the number of rows that are read before it.
-		for _, move := range [][4]int{{25, 10, 1, 30}, {70, 1, -1, 30}, {29, 3, 1, 30}, {40, 30, -1, 30}, {125, 10, 1, 130}, {170, 1, -1, 130}} {
-			paged.server.applyChange(func() { paged.rows = listSortedRows(0, 210, 100) })
+		for _, move := range [][4]int{{25, 10, 1, 30}, {70, 1, -1, 30}, {29, 3, 1, 30}, {40, 30, -1, 30}, {125, 10, 1, 130}, {188, 5, 1, 190}} {
+			paged.server.applyChange(func() { paged.rows = listSortedRows(0, 200, 100) })
 			reader := newPageReader(api.OrderOldest, move[3])
 			reader.readRows(t, paged.node, move[3])
 			paged.server.applyChange(func() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/overlay"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -47,14 +48,14 @@ func (u *upstream) hasMarkupDisabled(name string) bool {
 	return slices.Contains(u.plainTextFields, name)
 }
 
-// listPlainTextFields returns upstream.plainTextFields for entry.
-func listPlainTextFields(entry *config.Source) (names []string) {
+// listPlainTextFields returns upstream.plainTextFields for entry and its connector.
+func listPlainTextFields(entry *config.Source, connector source.Connector) (names []string) {
 	for _, field := range entry.Fields {
 		if field.Type == query.Text && field.Traits&query.TraitMarkup == 0 {
 			names = append(names, field.Name)
 		}
 	}
-	for alias, target := range entry.Aliases {
+	for alias, target := range overlay.GetAliases(connector) {
 		if slices.Contains(names, target) {
 			names = append(names, alias)
 		}

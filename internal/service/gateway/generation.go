@@ -71,7 +71,7 @@ func (g *Gateway) openUpstream(
 		return nil, err
 	}
 	opened.capabilities, opened.metrics = connector.Capabilities(), g.metrics.bindSource(entry.Name)
-	opened.plainTextFields = listPlainTextFields(entry)
+	opened.plainTextFields = listPlainTextFields(entry, connector)
 	opened.policy = scheduler.New(entry, environment, g.policyMetrics)
 	opened.policy.AdoptConnectionLimit(connector)
 	opened.pageLoad.SourceName, opened.bulkLoad.SourceName = entry.Name, entry.Name

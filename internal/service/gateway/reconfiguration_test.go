@@ -282,3 +282,23 @@ func TestInterleaveUnderAnEntryWithoutMarkerPageSizeKeepsItsOrder(t *testing.T) 
 	w.node = startNode("1000")
 	assert.Equal(t, expected, w.readRows(t, 4*caseCount), "the bookmark leads to other pages")
 }
+
+// The query reads the display names through an alias that no entry names.
+func TestChangeOfTheDisplayNamesBehindAnAliasIsRefused(t *testing.T) {
+	t.Parallel()
+	entry := strings.NewReplacer(
+		"time: created", "time: created, author_name: owner", "author: {type: keyword}", "author: {type: keyword}, author_name: {type: text}",
+		"aliases: {custodian: owner}\n", "",
+	).Replace(serveCases(t))
+	const alias = "\naliases: {sender: author}\n"
+	for route, startNode := range map[string]func(entry string) *engine.Engine{
+		"direct":     func(entry string) *engine.Engine { return newRoutedEngine(t, entry+alias, false) },
+		"at gateway": func(entry string) *engine.Engine { return newRoutedEngine(t, entry+alias, true) },
+		"at node":    func(entry string) *engine.Engine { return newEngine(t, startGateway(t, "", entry).entry+alias) },
+	} {
+		w := newWalk(startNode(entry), "sender:bob", api.OrderInterleave, 10)
+		w.readRows(t, 10)
+		w.node = startNode(strings.Replace(entry, "author_name: owner", "author_name: author", 1))
+		assert.True(t, isReconfigured(w.readPage(t.Context())), route)
+	}
+}

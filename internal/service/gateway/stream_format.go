@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fedsearch/fedsearch/internal/connector/common/overlay"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
@@ -49,12 +50,8 @@ func (s *siteStream) hashSettings(ordering source.Ordering) uint64 {
 // listFilterFields returns the fields of the source that the filter reads, also through an alias of the node's entry.
 func (s *siteStream) listFilterFields() []string {
 	names := query.And(s.definition.Pushed, s.definition.Residual).ListFields()
-	for _, added := range slices.Backward(s.asked.Overlays) {
-		for _, alias := range added.Aliases {
-			if index := slices.Index(names, alias.Name); index >= 0 {
-				names[index] = alias.Value
-			}
-		}
+	for index, name := range names {
+		names[index] = overlay.TranslateFieldName(name, s.definition.Connector, s.upstream.connector)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }

@@ -3,6 +3,7 @@
 package overlay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -120,6 +121,23 @@ func TranslateFilter(filter query.Filter, wrapped, inner source.Connector) query
 		filter, wrapped = layer.translateFilter(filter), layer.Connector
 	}
 	return filter
+}
+
+// TranslateFieldName is TranslateFilter for the name of a field.
+func TranslateFieldName(name string, wrapped, inner source.Connector) string {
+	for wrapped != inner {
+		layer := wrapped.(*connector)
+		name, wrapped = cmp.Or(layer.targetByAlias[name], name), layer.Connector
+	}
+	return name
+}
+
+// GetAliases returns the target of each alias of the outermost overlay in wrapped, including the derived ones. The caller must not change it.
+func GetAliases(wrapped source.Connector) map[string]string {
+	if layer, isFound := source.As[*connector](wrapped); isFound {
+		return layer.targetByAlias
+	}
+	return nil
 }
 
 // RejectsAllRows reports whether filter is false for every row of wrapped, given the constants of the overlays in it.

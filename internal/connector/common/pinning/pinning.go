@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/connector/common/overlay"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -45,7 +46,10 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 			h.ValueByField[name] += xxh3.HashString(user.GetRecognizer().GetVersion())
 		}
 	}
-	for alias, target := range settings.Aliases {
+	for alias, target := range overlay.GetAliases(inner) {
+		if _, isDeclared := settings.Aliases[alias]; !isDeclared {
+			h.ValueByField[alias] += xxh3.HashString(target)
+		}
 		h.ValueByField[alias] += h.ValueByField[target]
 		if hash := h.LaterByField[target]; hash != 0 {
 			h.LaterByField[alias] = hash

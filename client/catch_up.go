@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -32,19 +33,21 @@ type CatchUpResult struct {
 	MissingRowCounts map[string]int64
 	// MovedRowCount counts the mails that have a new id. They are neither added nor missing.
 	MovedRowCount int64
-	// UncheckedSources names the sources with rows in the ledger that were not read whole. None of their rows is missing.
+	// UncheckedSources names the sources that the pass did not read whole, in each way that they need. None of their rows is missing.
 	UncheckedSources []string
 	Summary          *api.ExportSummary
 }
 
 // passState is the position of an unfinished pass.
 type passState struct {
-	// PageToken belongs to the first walk until Summary is set, and then to the second.
+	// PageToken belongs to the first walk. Version 0.7.0 also kept that of the second walk here, once Summary was set.
 	PageToken     string             `json:"page_token,omitempty"`
 	Summary       *api.ExportSummary `json:"summary,omitempty"`
 	AddedRowCount int64              `json:"added_row_count"`
 	// UnverifiedSources collects those of every batch of the first walk.
 	UnverifiedSources []string `json:"unverified_sources,omitempty"`
+	// SecondWalk is nil until the first walk has ended.
+	SecondWalk *ledger.SecondWalk `json:"second_walk,omitempty"`
 }
 
 // CatchUp reads the search of known again, yields the rows that known lacks, and adds them to it. That finds a row that
@@ -76,7 +79,9 @@ type catchUpPass struct {
 	ledger  *Ledger
 	state   *passState
 	options CatchUpOptions
-	yield   func(*CatchUpBatch, error) bool
+	// firstWalk is set once that walk has ended.
+	firstWalk ledger.FirstWalk
+	yield     func(*CatchUpBatch, error) bool
 }
 
 func (p *catchUpPass) readSources(ctx context.Context) error {
@@ -96,15 +101,15 @@ func (p *catchUpPass) readSources(ctx context.Context) error {
 			return err
 		}
 	}
-	names := ledger.ListSecondWalkSources(search.Order, p.state.Summary, func(name string) bool {
-		return slices.ContainsFunc(list.Sources, func(info api.SourceInfo) bool { return info.Name == name && info.Sortable })
-	})
-	if second, isNeeded := ledger.BuildSecondWalkRequest(search.Query, names, p.state.PageToken, p.options.DropSources); isNeeded {
-		if err := p.readWalk(ctx, second); !ledger.IsOrderUnavailable(err) {
-			return err
-		}
+	p.firstWalk = ledger.FirstWalk{Query: search.Query, Order: search.Order, Summary: p.state.Summary, InfoByName: map[string]api.SourceInfo{}}
+	for _, info := range list.Sources {
+		p.firstWalk.InfoByName[info.Name] = info
 	}
-	return nil
+	if p.state.SecondWalk == nil {
+		p.state.SecondWalk = p.firstWalk.NewSecondWalk()
+		p.state.SecondWalk.PageToken = p.state.PageToken
+	}
+	return p.state.SecondWalk.Run(&p.firstWalk, p.options.DropSources, func(request api.SearchRequest) error { return p.readWalk(ctx, request) })
 }
 
 func (p *catchUpPass) readWalk(ctx context.Context, request api.SearchRequest) error {
@@ -113,11 +118,14 @@ func (p *catchUpPass) readWalk(ctx context.Context, request api.SearchRequest) e
 		if err != nil {
 			return err
 		}
+		p.ledger.recordBatchScopes(batch)
 		rows := p.selectNewRows(batch.Rows, isFirstWalk)
-		p.state.PageToken = batch.NextPageToken
 		p.state.AddedRowCount += int64(len(rows))
 		if isFirstWalk {
+			p.state.PageToken = batch.NextPageToken
 			p.recordSummary(batch)
+		} else {
+			p.state.SecondWalk.PageToken = cmp.Or(batch.NextPageToken, p.state.SecondWalk.PageToken)
 		}
 		if !p.yield(&CatchUpBatch{Rows: rows}, nil) {
 			return errStopped
@@ -161,14 +169,8 @@ func (p *catchUpPass) selectNewRows(rows []api.Row, isFirstWalk bool) (newRows [
 }
 
 func (p *catchUpPass) finish() *CatchUpBatch {
-	var searchedNames []string
-	for _, source := range p.state.Summary.Sources {
-		if source.Searched {
-			searchedNames = append(searchedNames, source.Source)
-		}
-	}
 	known := p.ledger.rows
-	result := known.FinishPass(searchedNames)
+	result := known.FinishPass(&p.firstWalk, p.state.SecondWalk)
 	var rows []api.Row
 	for _, row := range p.ledger.heldRows {
 		if outcome := known.GetOutcome(known.IdentifyRow(&row)); !outcome.IsKnownRow() {

@@ -128,21 +128,40 @@ func (l *Ledger) recordScopes(ctx context.Context, server *Client) (*api.SourceL
 	if err != nil {
 		return nil, err
 	}
-	if l.state.ScopeHashBySource == nil {
-		l.state.ScopeHashBySource = map[string][]byte{}
-	}
 	for _, info := range list.Sources {
-		if info.Scope == "" || info.IsScopeStale {
-			continue
-		}
-		switch first, present := l.state.ScopeHashBySource[info.Name], l.rows.HashScope(info.Scope); {
-		case first == nil:
-			l.state.ScopeHashBySource[info.Name] = present
-		case !slices.Equal(first, present):
-			l.rows.MarkRescoped(info.Name)
+		if !info.IsScopeStale {
+			l.recordScope(info.Name, info.Scope)
 		}
 	}
 	return list, nil
+}
+
+// recordBatchScopes takes the scopes in which a stream has read. The list of sources lacks that of a gateway that was down.
+func (l *Ledger) recordBatchScopes(batch *Batch) {
+	for name, scope := range batch.ScopeBySource {
+		l.recordScope(name, scope)
+	}
+	if batch.Summary == nil {
+		return
+	}
+	for _, source := range batch.Summary.Sources {
+		if source.Searched && !source.IsScopeStale {
+			l.recordScope(source.Source, source.Scope)
+		}
+	}
+}
+
+func (l *Ledger) recordScope(sourceName, scope string) {
+	if l.state.ScopeHashBySource == nil {
+		l.state.ScopeHashBySource = map[string][]byte{}
+	}
+	switch first, present := l.state.ScopeHashBySource[sourceName], l.rows.HashScope(scope); {
+	case scope == "":
+	case first == nil:
+		l.state.ScopeHashBySource[sourceName] = present
+	case !slices.Equal(first, present):
+		l.rows.MarkRescoped(sourceName)
+	}
 }
 
 // recordFailures marks the sources that were reconfigured, whose restart may deliver other records under known ids.

@@ -176,7 +176,7 @@ func (f *exportFlags) formatResumeHint(err error, hasStarted bool) string {
 	if errors.Is(err, export.ErrOriginalFailed) {
 		return hint + " Add --allow-incomplete to finish without the originals that fail."
 	}
-	if problem, ok := errors.AsType[*api.Problem](err); ok && len(problem.Sources) > 0 && f.reviewPath != "" {
+	if problem, ok := errors.AsType[*api.Problem](err); ok && len(problem.Sources) > 0 && f.reviewPath != "" || errors.Is(err, export.ErrContainerRefused) {
 		return hint + " Add --allow-incomplete to finish without the rows of a source that fails."
 	}
 	if _, statErr := os.Stat(export.GetCheckpointPath(f.options.OutputPath)); statErr != nil || !hasStarted || errors.Is(err, export.ErrOutputReplaced) {

@@ -32,6 +32,8 @@ type storedHeader struct {
 	Salt     []byte          `json:"salt"`
 	Tables   []storedTable   `json:"sources"`
 	Metadata json.RawMessage `json:"metadata"`
+	// HasMailboxInContent is that of the Ledger.
+	HasMailboxInContent bool `json:"mailbox_in_content,omitempty"`
 }
 
 type storedTable struct {
@@ -43,7 +45,7 @@ type storedTable struct {
 
 // Write stores the ledger, and metadata as JSON.
 func (l *Ledger) Write(writer io.Writer, metadata any) (err error) {
-	header := storedHeader{Salt: l.salt[:]}
+	header := storedHeader{Salt: l.salt[:], HasMailboxInContent: l.hasMailboxInContent}
 	if header.Metadata, err = json.Marshal(metadata); err != nil {
 		return err
 	}
@@ -88,7 +90,7 @@ func Read(reader io.Reader, metadata any) (*Ledger, error) {
 		return nil, errors.Join(fmt.Errorf("%w: its header is unreadable", ErrDamaged), err)
 	}
 	digest.Write(line)
-	loaded := &Ledger{salt: [saltBytes]byte(header.Salt), tableBySource: map[string]*table{}}
+	loaded := &Ledger{salt: [saltBytes]byte(header.Salt), hasMailboxInContent: header.HasMailboxInContent, tableBySource: map[string]*table{}}
 	for _, stored := range header.Tables {
 		if err := loaded.getTable(stored.Source).readEntries(hashed, stored); err != nil {
 			return nil, fmt.Errorf("%w: the entries of source %q: %w", ErrDamaged, stored.Source, err)

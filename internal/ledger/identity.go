@@ -21,14 +21,16 @@ const (
 	unsearchedField = "unsearched_fields"
 	// unservedPartitionID ends the id of the row that stands for a partition of a REST source.
 	unservedPartitionID = "unsearchable"
+	// unreadIndexesID is the id of the row that stands for the unreadable indexes of an OpenSearch source.
+	unreadIndexesID = "(unread)"
 )
 
 var (
-	// headerFields and the mailbox identify a message. They are few, since releases differ in how they decode others.
+	// headerFields identify a message. They are few, since releases differ in how they decode others.
 	headerFields = []string{messageIDField, "time"}
 	// fallbackHeaderFields replaces headerFields for a row without a Message-ID.
 	fallbackHeaderFields = []string{"time", "from", "subject"}
-	// messageContentFields distinguishes messages that share their headerFields. A move changes none of them.
+	// messageContentFields and the mailbox distinguish messages that share their headerFields. A move changes none of them.
 	messageContentFields = []string{"from", "subject", "to", "cc", "text", "attachments"}
 )
 
@@ -48,7 +50,7 @@ func (p ParsedFields) ListMembers() []record.Member { return p.Members }
 type Identity struct {
 	table *table
 	entry
-	// isRefusedContainer is true if the row stands for a folder or a mailbox whose messages the walk lacks.
+	// isRefusedContainer is true if the row stands for a container whose rows the walk lacks.
 	isRefusedContainer bool
 	// lacksHeader is true if the source has withheld the fields that identify a message.
 	lacksHeader bool
@@ -73,15 +75,20 @@ func (l *Ledger) IdentifyRow(row *api.Row) Identity {
 // Identify returns the identity of a row. It is the same for a row that was read back from JSON Lines or from CSV.
 func (l *Ledger) Identify(sourceName, id string, fields Fields) Identity {
 	row := Identity{table: l.getTable(sourceName), entry: entry{id: l.hashID(id)}}
-	row.uidValidity, row.isRefusedContainer = GetUIDValidity(fields), isRefusedContainer(id, fields)
+	row.uidValidity, row.isRefusedContainer = GetUIDValidity(fields), IsRefusedContainer(id, fields)
 	names := fallbackHeaderFields
 	if record.FormatValue(fields.GetValue(messageIDField)) != "" {
 		row.flags, names = flagHasMessageID, headerFields
 	}
 	row.lacksHeader = row.flags&flagHasMessageID == 0 && bytes.Contains(fields.GetValue(unsearchedField), []byte(`"subject"`))
-	row.header = l.hashFields(fields, getMailbox(fields), names)
+	// The custodian is a setting, so it only pairs moves, and does not decide whether a mail is the one that its id had.
+	headerMailbox, contentMailbox := []byte(nil), getMailbox(fields)
+	if !l.hasMailboxInContent {
+		headerMailbox, contentMailbox = contentMailbox, nil
+	}
+	row.header = l.hashFields(fields, headerMailbox, names)
 	if row.IsMail() || row.flags&flagHasMessageID != 0 {
-		row.content = l.hashFields(fields, nil, messageContentFields)
+		row.content = l.hashFields(fields, contentMailbox, messageContentFields)
 	} else {
 		row.content = l.hashAllFields(fields)
 	}
@@ -98,11 +105,17 @@ func GetUIDValidity(fields Fields) uint32 {
 	return 0
 }
 
-// isRefusedContainer reports whether a row stands for an IMAP folder or mailbox, or for a partition of a REST source.
-func isRefusedContainer(id string, fields Fields) bool {
-	parts := fields.GetValue(unsearchableField)
-	return parts != nil && (strings.HasSuffix(id, unservedPartitionID) ||
-		bytes.Contains(parts, []byte(`"folder: refused`)) || bytes.Contains(parts, []byte(`"mailbox: refused`)))
+// IsRefusedContainer reports whether a row stands for others that its source has not served: an IMAP folder or mailbox, a directory,
+// a partition of a REST source, or the indexes of an OpenSearch source.
+func IsRefusedContainer(id string, fields Fields) bool {
+	parts, withheldNames := fields.GetValue(unsearchableField), fields.GetValue(unsearchedField)
+	if parts == nil || fields.GetValue(api.UIDValidityField) != nil {
+		return false
+	}
+	containsText := func(value []byte, text string) bool { return bytes.Contains(value, []byte(text)) }
+	isFolder := containsText(parts, `"folder: refused`) || containsText(parts, `"mailbox: refused`) || withheldNames != nil && containsText(parts, `"folder: `)
+	isDirectory := containsText(withheldNames, `"key"`) && containsText(withheldNames, `"size"`)
+	return isFolder || isDirectory || id == unreadIndexesID || strings.HasSuffix(id, unservedPartitionID)
 }
 
 // getMailbox returns the JSON text of the login, which is the first value of the custodian.

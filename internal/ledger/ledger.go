@@ -18,8 +18,10 @@ const saltBytes = 16
 // concurrent use.
 type Ledger struct {
 	// salt is secret from the sources, so nobody can choose two ids with one hash.
-	salt          [saltBytes]byte
-	tableBySource map[string]*table
+	salt [saltBytes]byte
+	// hasMailboxInContent is false for a ledger that version 0.7.0 has stored, whose header hashes include the mailbox.
+	hasMailboxInContent bool
+	tableBySource       map[string]*table
 
 	// The rest is working memory.
 	parsed record.Record
@@ -28,7 +30,7 @@ type Ledger struct {
 
 // New returns an empty ledger.
 func New() *Ledger {
-	created := &Ledger{tableBySource: map[string]*table{}}
+	created := &Ledger{hasMailboxInContent: true, tableBySource: map[string]*table{}}
 	_, _ = rand.Read(created.salt[:]) // It cannot fail.
 	return created
 }

@@ -36,7 +36,7 @@ func (s *passScenario) runPass(known *Ledger) (added, missing []int, _ PassResul
 			added = append(added, index)
 		}
 	}
-	result := known.FinishPass(slices.DeleteFunc([]string{"archive", "cases", "mail", "notes"}, func(name string) bool {
+	result := finishPass(known, slices.DeleteFunc([]string{"archive", "cases", "mail", "notes"}, func(name string) bool {
 		return slices.Contains(s.UnsearchedSources, name)
 	}))
 	for index := range s.Stored {
@@ -46,6 +46,14 @@ func (s *passScenario) runPass(known *Ledger) (added, missing []int, _ PassResul
 	}
 	isKnownRow := func(index int) bool { return known.GetOutcome(known.IdentifyRow(&s.Pass[index])).IsKnownRow() }
 	return slices.DeleteFunc(added, isKnownRow), missing, result
+}
+
+func finishPass(known *Ledger, searchedNames []string) PassResult {
+	first := &FirstWalk{Summary: new(api.ExportSummary)}
+	for _, name := range searchedNames {
+		first.Summary.Sources = append(first.Summary.Sources, api.ExportedSource{SourceExplanation: api.SourceExplanation{Source: name, Searched: true}})
+	}
+	return known.FinishPass(first, first.NewSecondWalk())
 }
 
 func TestPassAddsAndMissesTheRightRows(t *testing.T) {
@@ -120,7 +128,7 @@ func TestMillionRowsTakeAtMost32Megabytes(t *testing.T) {
 		}
 		assert.LessOrEqual(t, measureHeap()-initialBytes, int64(32_000_000), "%d sources", sourceCount)
 		require.Equal(t, StatusHeld, known.ObserveInPass(known.IdentifyRow(newMail(names[0], rowCount, 0))))
-		require.EqualValues(t, 1, known.FinishPass(names).MovedRowCount)
+		require.EqualValues(t, 1, finishPass(known, names).MovedRowCount)
 		usedBytes := measureHeap() - initialBytes
 		t.Logf("%d sources: %d bytes", sourceCount, usedBytes)
 		assert.LessOrEqual(t, usedBytes, int64(32_000_000), "%d sources, after a pass", sourceCount)
@@ -174,4 +182,28 @@ func TestPassesOverAnEditedRowDoNotGrowTheLedger(t *testing.T) {
 		assert.Equal(t, StatusRepeated, known.ObserveInSecondWalk(known.IdentifyRow(&api.Row{Source: "cases", ID: "1", Fields: []byte(`{"views":99}`)})))
 	}
 	assert.Equal(t, 2, known.getTable("cases").entryCount)
+}
+
+func TestKnownMailIsNotAddedAfterAChangeOfItsSource(t *testing.T) {
+	const mail = `"time":"2024-03-01T08:00:00Z","subject":"fee","folder":"INBOX"`
+	for name, scenario := range map[string]struct {
+		stored, present string
+		isRescoped      bool
+	}{
+		"a new custodian":                  {`"message_id":"a","uid_validity":7`, `"message_id":"a","uid_validity":7,"custodian":"dana"`, false},
+		"another custodian":                {`"uid_validity":7,"custodian":"d"`, `"uid_validity":7,"custodian":"dana"`, false},
+		"a new scope and a stored release": {`"custodian":"dana"`, `"uid_validity":7,"custodian":"dana"`, true},
+	} {
+		newRows := func(members string) []api.Row {
+			return []api.Row{{Source: "mail", ID: "1", Fields: []byte("{" + mail + "," + members + "}")}}
+		}
+		known, pass := New(), passScenario{Stored: newRows(scenario.stored), Pass: newRows(scenario.present)}
+		known.Add(known.IdentifyRow(&pass.Stored[0]))
+		if scenario.isRescoped {
+			known.MarkRescoped("mail")
+		}
+		added, missing, result := pass.runPass(storeAndLoad(t, known))
+		assert.Empty(t, slices.Concat(added, missing), name)
+		assert.Zero(t, result.MovedRowCount, name)
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 // ObserveInPass is Observe for a walk that FinishPass will end. It holds a new mail while a known row of its source is
@@ -35,17 +37,19 @@ type PassResult struct {
 	// MissingRowCounts has an entry for each source with missing rows.
 	MissingRowCounts map[string]int64
 	MovedRowCount    int64
-	// UncheckedSources is sorted. It names the sources that have rows in the ledger and were not read whole.
+	// UncheckedSources is sorted. It names the sources that lack their second walk, or have rows in the ledger and were not read whole.
 	UncheckedSources []string
 }
 
-// FinishPass ends a walk that has read each of searchedSources from its start to its end. In these sources, it pairs
-// held rows with unseen ones, and marks the other unseen ones as missing. GetOutcome then describes each row.
-func (l *Ledger) FinishPass(searchedSources []string) PassResult {
-	result := PassResult{MissingRowCounts: map[string]int64{}}
+// FinishPass ends a pass. A source is checked if first has searched it to its end, it has refused no container of rows, and
+// it has had any second walk that it needs. In these sources, FinishPass pairs held rows with unseen ones, and marks the other
+// unseen ones as missing. GetOutcome then describes each row.
+func (l *Ledger) FinishPass(first *FirstWalk, second *SecondWalk) PassResult {
+	result := PassResult{MissingRowCounts: map[string]int64{}, UncheckedSources: first.ListUncheckedSources(second)}
 	for _, name := range slices.Sorted(maps.Keys(l.tableBySource)) {
 		rows := l.tableBySource[name]
-		isChecked := slices.Contains(searchedSources, name) && !rows.isPartlyRead
+		isSearched := slices.ContainsFunc(first.Summary.Sources, func(source api.ExportedSource) bool { return source.Source == name && source.Searched })
+		isChecked := isSearched && !rows.isPartlyRead && !slices.Contains(result.UncheckedSources, name)
 		rows.pairEdits()
 		if isChecked {
 			rows.pairMoves()
@@ -61,6 +65,7 @@ func (l *Ledger) FinishPass(searchedSources []string) PassResult {
 			}
 		}
 	}
+	result.UncheckedSources = slices.Compact(slices.Sorted(slices.Values(result.UncheckedSources)))
 	return result
 }
 

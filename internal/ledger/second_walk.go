@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 )
@@ -13,60 +14,155 @@ import (
 // SecondWalkOrder is the order of the second walk of a pass.
 const SecondWalkOrder = api.OrderOldest
 
-// ListSecondWalkSources returns the sources that a pass reads again in SecondWalkOrder, given the order of the search
-// and the summary of the pass's first walk. These can sort. Either the first walk has read them by ranges, or the
-// search was an interleave too and their own order is unverified or only declared.
-func ListSecondWalkSources(order api.Order, summary *api.ExportSummary, isSortable func(name string) bool) (names []string) {
-	for _, source := range summary.Sources {
+var (
+	refusalCodes = []api.ErrorCode{api.CodeInvalidRequest, api.CodeInvalidQuery, api.CodeTokenBudgetExceeded, api.CodeSourceFailed}
+	outageCodes  = []api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited}
+	// resultCapDetails identify the failure of a source whose cursors cannot reach its end, so that ranges are its only access path.
+	resultCapDetails = []string{"as under a result cap", "response.max_results is "}
+)
+
+// SecondWalk is the stored progress of a second walk. It reads its sources in groups, since a token has space for only so many cursors.
+type SecondWalk struct {
+	// Sources is the present group, and PageToken its position.
+	Sources   []string `json:"sources,omitempty"`
+	PageToken string   `json:"page_token,omitempty"`
+	// PendingGroups follow the present one.
+	PendingGroups [][]string `json:"pending_groups,omitempty"`
+	// WalkedSources were read to their end, and CappedSources to the end of what their cursors reach.
+	WalkedSources []string `json:"walked_sources,omitempty"`
+	CappedSources []string `json:"capped_sources,omitempty"`
+}
+
+// FirstWalk describes the finished first walk of a pass.
+type FirstWalk struct {
+	Query string
+	// Order is that of the search.
+	Order   api.Order
+	Summary *api.ExportSummary
+	// InfoByName describes the sources that the caller may read.
+	InfoByName map[string]api.SourceInfo
+}
+
+// listSecondWalkSources returns the sources that a pass reads again in SecondWalkOrder. These can sort. Either the first walk has
+// read them by ranges, or the search was an interleave too and their own order is unverified or only declared.
+func (f *FirstWalk) listSecondWalkSources() (names []string) {
+	for _, source := range f.Summary.Sources {
 		hasDeclaredOrder := source.Type == "native" || source.Type == "rest"
-		isUnverified := slices.Contains(summary.UnverifiedSources, source.Source)
-		lacksSecondPath := source.ReadsByRanges || order == api.OrderInterleave && (hasDeclaredOrder || isUnverified)
-		if source.Searched && isSortable(source.Source) && lacksSecondPath {
+		isUnverified := slices.Contains(f.Summary.UnverifiedSources, source.Source)
+		lacksSecondPath := source.ReadsByRanges || f.Order == api.OrderInterleave && (hasDeclaredOrder || isUnverified)
+		if source.Searched && f.InfoByName[source.Source].Sortable && lacksSecondPath {
 			names = append(names, source.Source)
 		}
 	}
 	return names
 }
 
-// IsOrderUnavailable reports whether err, the error of a second walk, means that its sources cannot serve that walk, so
-// that the pass ends without it. A failure that may be temporary does not.
-func IsOrderUnavailable(err error) bool {
+// NewSecondWalk returns the start of the walk that follows f.
+func (f *FirstWalk) NewSecondWalk() *SecondWalk {
+	return &SecondWalk{Sources: f.listSecondWalkSources()}
+}
+
+// ListUncheckedSources returns the sources that need a second walk and have no evidence of one in walk, whatever the cause.
+func (f *FirstWalk) ListUncheckedSources(walk *SecondWalk) []string {
+	return slices.DeleteFunc(f.listSecondWalkSources(), func(name string) bool {
+		return slices.Contains(walk.WalkedSources, name) || slices.Contains(walk.CappedSources, name)
+	})
+}
+
+// listFieldSources returns sources of the first walk that together have each field which those of group lack.
+func (f *FirstWalk) listFieldSources(group []string) (names []string) {
+	isCovered := map[[2]string]bool{}
+	addFields := func(sourceName string) (hasNewField bool) {
+		for name, field := range f.InfoByName[sourceName].Fields {
+			key := [2]string{name, field.Type}
+			hasNewField, isCovered[key] = hasNewField || !isCovered[key], true
+		}
+		return hasNewField
+	}
+	for _, name := range group {
+		addFields(name)
+	}
+	for _, source := range f.Summary.Sources {
+		if source.Status != api.StatusNotSelected && source.Status != api.StatusAddedSince && addFields(source.Source) {
+			names = append(names, source.Source)
+		}
+	}
+	return names
+}
+
+// Run continues w to its end, without dropSources. readGroup reads the stream of a request, and sets w.PageToken after each
+// batch that has a token. Run returns the error of an outage, after which it can be called again.
+func (w *SecondWalk) Run(first *FirstWalk, dropSources []string, readGroup func(api.SearchRequest) error) error {
+	for len(w.Sources) > 0 {
+		request := w.buildRequest(first.Query, dropSources)
+		var err error
+		if len(request.DropSources) < len(w.Sources) {
+			err = readGroup(request)
+		}
+		// A query is invalid unless some selected source has each of its fields, so such sources are selected and dropped.
+		if fieldSources := first.listFieldSources(w.Sources); w.isRefused(err, api.CodeInvalidQuery) && len(fieldSources) > 0 {
+			request.Sources, request.DropSources = slices.Concat(w.Sources, fieldSources), slices.Concat(request.DropSources, fieldSources)
+			err = readGroup(request)
+		}
+		if err != nil && !isLastingFailure(err) {
+			return err
+		}
+		if half := len(w.Sources) / 2; w.isRefused(err, api.CodeTokenBudgetExceeded) && half > 0 {
+			w.PendingGroups = append(w.PendingGroups, w.Sources[half:], w.Sources[:half])
+		} else {
+			w.recordGroup(request.DropSources, err)
+		}
+		w.Sources, w.PageToken = nil, ""
+		if last := len(w.PendingGroups) - 1; last >= 0 {
+			w.Sources, w.PendingGroups = w.PendingGroups[last], w.PendingGroups[:last]
+		}
+	}
+	return nil
+}
+
+func (w *SecondWalk) buildRequest(query string, dropSources []string) api.SearchRequest {
+	request := api.SearchRequest{PageToken: w.PageToken, AllowIncomplete: true}
+	if w.PageToken == "" {
+		request.Query, request.Sources, request.Order, request.ReadMode = query, w.Sources, SecondWalkOrder, api.ReadModeSequential
+	}
+	for _, name := range w.Sources {
+		if slices.Contains(dropSources, name) {
+			request.DropSources = append(request.DropSources, name)
+		}
+	}
+	return request
+}
+
+// isRefused reports whether err has refused the start of the present group with code.
+func (w *SecondWalk) isRefused(err error, code api.ErrorCode) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Code == code && w.PageToken == ""
+}
+
+// isLastingFailure reports whether a rerun would not get past err, so that the pass ends without the sources that it concerns.
+func isLastingFailure(err error) bool {
 	problem, isProblem := errors.AsType[*api.Problem](err)
 	return isProblem && slices.Contains(refusalCodes, problem.Code) && !slices.ContainsFunc(problem.Sources, func(failure api.SourceFailure) bool {
 		return slices.Contains(outageCodes, failure.Code)
 	})
 }
 
-var (
-	refusalCodes = []api.ErrorCode{api.CodeInvalidRequest, api.CodeInvalidQuery, api.CodeTokenBudgetExceeded, api.CodeSourceFailed}
-	outageCodes  = []api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited}
-)
-
-// BuildSecondWalkRequest returns the request that starts the second walk of sourceNames, or continues it at pageToken.
-// isNeeded is false if dropSources leaves no source.
-func BuildSecondWalkRequest(query string, sourceNames []string, pageToken string, dropSources []string) (_ api.SearchRequest, isNeeded bool) {
-	request := api.SearchRequest{PageToken: pageToken, AllowIncomplete: true}
-	if pageToken == "" {
-		request.Query, request.Sources, request.Order = query, sourceNames, SecondWalkOrder
-		request.ReadMode = api.ReadModeSequential
-	}
-	for _, name := range sourceNames {
-		if slices.Contains(dropSources, name) {
-			request.DropSources = append(request.DropSources, name)
+// recordGroup takes the result of the present group. source_failed follows the rows of every source that it does not name.
+func (w *SecondWalk) recordGroup(dropSources []string, err error) {
+	var failures []api.SourceFailure
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+		if failures = problem.Sources; problem.Code != api.CodeSourceFailed || len(failures) == 0 {
+			return
 		}
 	}
-	return request, len(request.DropSources) < len(sourceNames)
-}
-
-// ListWalkedSources returns those of sourceNames that a second walk has read to their end. err is nil, or satisfies
-// IsOrderUnavailable. Such an error follows the rows of every source that it does not name.
-func ListWalkedSources(sourceNames, dropSources []string, err error) []string {
-	problem, isProblem := errors.AsType[*api.Problem](err)
-	if isProblem && problem.Code != api.CodeSourceFailed {
-		return nil
+	for _, name := range w.Sources {
+		index := slices.IndexFunc(failures, func(failure api.SourceFailure) bool { return failure.Source == name })
+		switch {
+		case slices.Contains(dropSources, name):
+		case index < 0:
+			w.WalkedSources = append(w.WalkedSources, name)
+		case slices.ContainsFunc(resultCapDetails, func(detail string) bool { return strings.Contains(failures[index].Detail, detail) }):
+			w.CappedSources = append(w.CappedSources, name)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(sourceNames), func(name string) bool {
-		return slices.Contains(dropSources, name) ||
-			isProblem && slices.ContainsFunc(problem.Sources, func(failure api.SourceFailure) bool { return failure.Source == name })
-	})
 }

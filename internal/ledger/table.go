@@ -109,12 +109,11 @@ func (t *table) find(row *Identity) (uint32, *entry) {
 // isSameRow compares two rows with one id.
 func (t *table) isSameRow(stored *entry, row *Identity) bool {
 	haveUIDValidity := stored.uidValidity != 0 && row.uidValidity != 0
-	haveMessageID := stored.flags&row.flags&flagHasMessageID != 0
 	switch {
 	case haveUIDValidity && stored.uidValidity != row.uidValidity:
 		return false
 	case t.isRescoped:
-		return stored.header == row.header && (haveMessageID || stored.content == row.content)
+		return stored.header == row.header && (row.IsMail() || stored.content == row.content)
 	case stored.uidValidity == 0 && row.uidValidity == 0:
 		return stored.getFingerprint() == row.getFingerprint()
 	case haveUIDValidity && row.lacksHeader: // A server can withhold the header of a message for a while.

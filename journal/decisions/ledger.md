@@ -58,7 +58,7 @@ One catch-up of an `interleave` of the same rows, with its second walk, took 44 
 
 ## What failed
 
-- The first second walk ended the pass with `token_budget_exceeded`, since a time order needs every cursor in the token. Such a refusal now ends only that walk.
+- The first second walk ended the pass with `token_budget_exceeded`, since a time order needs every cursor in the token. Ending only that walk hid rows, so such a refusal now halves its sources.
 - A cycle before the position was expected to show as an unmarked repeat. The engine marks those rows, so the client drops them, and the engine's `cursor_loop` names the source.
 
 ## What stays wrong

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -36,11 +37,10 @@ type passCheckpoint struct {
 	Appended *Manifest `json:"appended,omitempty"`
 }
 
-// secondWalk is the position of the walk in ledger.SecondWalkOrder.
+// secondWalk is the position of the walk in ledger.SecondWalkOrder. At its end, version 0.7.0 kept the walked sources in Sources.
 type secondWalk struct {
-	Sources   []string `json:"sources,omitempty"`
-	PageToken string   `json:"page_token,omitempty"`
-	IsAtEnd   bool     `json:"at_end"`
+	ledger.SecondWalk
+	IsAtEnd bool `json:"at_end"`
 }
 
 func hashPassState(state ledger.PassState) string {
@@ -196,33 +196,30 @@ func (e *exporter) copySecondWalk(ctx context.Context) (err error) {
 		if e.sourceInfoByName, err = e.fetchSourceInfo(ctx); err != nil {
 			return err
 		}
-		if err := e.prepareLedger(ctx, nil); err != nil {
-			return err
-		}
 	}
-	pass := e.state.Pass
-	if pass.SecondWalk == nil {
-		pass.SecondWalk = new(secondWalk)
-		if e.state.Summary != nil {
-			summary := *e.state.Summary
-			summary.UnverifiedSources = uniteNames(summary.UnverifiedSources, e.state.UnverifiedSources)
-			isSortable := func(name string) bool { return e.sourceInfoByName[name].Sortable }
-			pass.SecondWalk.Sources = ledger.ListSecondWalkSources(e.state.Order, &summary, isSortable)
-		}
-	}
-	walk := pass.SecondWalk
-	request, isNeeded := ledger.BuildSecondWalkRequest(e.state.Query, walk.Sources, walk.PageToken, e.Request.DropSources)
-	if walk.IsAtEnd {
-		return nil
-	}
-	if isNeeded {
-		err = e.copySecondWalkRows(ctx, request)
-	}
-	if err != nil && !ledger.IsOrderUnavailable(err) {
+	// The first walk may have stated a scope that was unknown at its start. The spool has each row that has changed, so the ledger
+	// can still compare them by the rules of that scope.
+	if err := e.prepareLedger(ctx, nil); err != nil {
 		return err
 	}
-	walk.Sources, walk.IsAtEnd = ledger.ListWalkedSources(walk.Sources, request.DropSources, err), true
-	return nil
+	first, pass := e.describeFirstWalk(), e.state.Pass
+	if pass.SecondWalk == nil {
+		pass.SecondWalk = &secondWalk{SecondWalk: *first.NewSecondWalk()}
+	}
+	walk := pass.SecondWalk
+	if walk.IsAtEnd {
+		walk.WalkedSources, walk.Sources = uniteNames(walk.WalkedSources, walk.Sources), nil
+		return nil
+	}
+	err = walk.Run(first, e.Request.DropSources, func(request api.SearchRequest) error { return e.copySecondWalkRows(ctx, request) })
+	walk.IsAtEnd = err == nil
+	return err
+}
+
+func (e *exporter) describeFirstWalk() *ledger.FirstWalk {
+	summary := *cmp.Or(e.state.Summary, new(api.ExportSummary))
+	summary.UnverifiedSources = uniteNames(summary.UnverifiedSources, e.state.UnverifiedSources)
+	return &ledger.FirstWalk{Query: e.state.Query, Order: e.state.Order, Summary: &summary, InfoByName: e.sourceInfoByName}
 }
 
 func (e *exporter) copySecondWalkRows(ctx context.Context, request api.SearchRequest) error {
@@ -233,7 +230,7 @@ func (e *exporter) copySecondWalkRows(ctx context.Context, request api.SearchReq
 		if err := e.writeRows(batch); err != nil {
 			return err
 		}
-		e.state.Pass.SecondWalk.PageToken = batch.NextPageToken
+		e.state.Pass.SecondWalk.PageToken = cmp.Or(batch.NextPageToken, e.state.Pass.SecondWalk.PageToken)
 		if err := e.recordProgress(); err != nil {
 			return err
 		}

@@ -313,7 +313,7 @@ func TestCatchUpOfAnInterleaveAlsoReadsADeclaredSourceByTime(t *testing.T) {
 		case nil:
 		case refusal:
 			f.handler.Intercept(apitest.Reply(failure))
-			expectedCounts, expectedSources = [3]int64{0, 1, 0}, nil
+			expectedCounts, expectedSources = [3]int64{0, 0, 0}, nil
 		default:
 			f.handler.Intercept(apitest.Reply(failure))
 			f.requireFailure(string(failure.Code))
@@ -321,6 +321,18 @@ func TestCatchUpOfAnInterleaveAlsoReadsADeclaredSourceByTime(t *testing.T) {
 		manifest := f.runExport()
 		assert.Equal(t, [][3]int64{expectedCounts}, listPassCounts(manifest))
 		assert.Equal(t, expectedSources, manifest.CatchUps[0].SecondWalkSources)
+		assert.Equal(t, failure != refusal, manifest.Complete)
 		assert.Equal(t, api.SearchRequest{Query: apitest.Query, Sources: []string{"mail"}, Order: api.OrderOldest, ReadMode: api.ReadModeSequential, AllowIncomplete: true}, f.getLastRequest())
 	}
+}
+
+func TestCatchUpComparesByAScopeThatOnlyItsStreamStates(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 2)
+	f.handler.Sources = []api.ExportedSource{describeSource("mail", api.StatusExhausted)}
+	f.handler.Sources[0].Scope = "the directory a"
+	f.setSourceInfo(api.SourceInfo{Scope: "the directory a", IsScopeStale: true}, api.StatusExhausted)
+	f.runExport()
+	f.CatchUp, f.handler.Sources[0].Scope = true, "the directory b"
+	f.handler.Rows[0].Fields = json.RawMessage(`{"subject":"another"}`)
+	assert.Equal(t, [][3]int64{{1, 1, 0}}, listPassCounts(f.runExport()))
 }

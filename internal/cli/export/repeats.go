@@ -76,6 +76,13 @@ func (e *exporter) listRescopedSources(restartSources []string) []string {
 		if info := e.sourceInfoByName[name]; info.Scope != "" && !info.IsScopeStale {
 			scopes = append(scopes, info.Scope)
 		}
+		if summary := e.state.Summary; summary != nil {
+			for _, source := range summary.Sources {
+				if source.Source == name && source.Searched && source.Scope != "" && !source.IsScopeStale {
+					scopes = append(scopes, source.Scope)
+				}
+			}
+		}
 		isReadAgain := e.state.Pass != nil || slices.Contains(restartSources, name) || slices.Contains(e.state.RestartedSources, name)
 		if isReadAgain && hasDifferentScopes(append(scopes, e.base.listScopes(name)...)) {
 			names = append(names, name)

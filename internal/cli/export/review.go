@@ -16,7 +16,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/ledger"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 const (
@@ -29,6 +31,9 @@ const (
 	// maxConcurrentLookupCount is a quarter of the default of user_limits.max_concurrency.
 	maxConcurrentLookupCount = 8
 )
+
+// ErrContainerRefused is part of the error of a Selection whose rows may be in a part of a source that it does not serve.
+var ErrContainerRefused = errors.New("has refused a folder, mailbox, directory or index that may hold tagged rows")
 
 // Review identifies the rows of a Selection.
 type Review struct {
@@ -221,12 +226,16 @@ func (c *selectionCopier) pushesIDs(ctx context.Context, sourceName, id string) 
 func (c *selectionCopier) lookUp(ctx context.Context, sourceName, queryText string, ids []string) error {
 	err := c.copyMatches(ctx, api.SearchRequest{Query: queryText, Sources: []string{sourceName}}, ids)
 	// No query can hold an id that is very long or has a control character.
-	if hasProblemCode(err, api.CodeInvalidQuery) || hasProblemCode(err, api.CodeTokenBudgetExceeded) {
+	needsRecords := hasProblemCode(err, api.CodeInvalidQuery) || hasProblemCode(err, api.CodeTokenBudgetExceeded)
+	// A query by id passes over a refused folder or directory, whereas the request for one of its records fails.
+	if needsRecords || err == nil && c.sourceInfoByName[sourceName].HasContent {
 		err = c.copyRecords(ctx, c.listPending(sourceName, ids))
 	}
 	switch {
 	case err == nil:
 		c.addMissingRows(c.listPending(sourceName, ids), "the source no longer has the row")
+	case c.Request.AllowIncomplete && errors.Is(err, ErrContainerRefused):
+		c.addMissingRows(c.listPending(sourceName, ids), err.Error())
 	case c.Request.AllowIncomplete && hasProblemCode(err, api.CodeSourceFailed):
 		c.addMissingRows(c.listPending(sourceName, ids), "the source failed: "+err.Error())
 	default:
@@ -241,15 +250,26 @@ func hasProblemCode(err error, code api.ErrorCode) bool {
 }
 
 func (c *selectionCopier) copyMatches(ctx context.Context, request api.SearchRequest, ids []string) error {
+	hasRefusal := false
 	for batch, err := range c.server.Export(ctx, request) {
 		if err == nil {
+			hasRefusal = hasRefusal || slices.ContainsFunc(batch.Rows, isRefusedContainer)
 			err = c.writeBatch(&client.Batch{Rows: batch.Rows, NextPageToken: reviewToken})
 		}
 		if err != nil || batch.NextPageToken != "" && len(batch.Rows) > 0 && len(c.listPending(request.Sources[0], ids)) == 0 {
 			return err
 		}
 	}
+	if hasRefusal && len(c.listPending(request.Sources[0], ids)) > 0 {
+		return fmt.Errorf("source %s %w", request.Sources[0], ErrContainerRefused)
+	}
 	return nil
+}
+
+func isRefusedContainer(row api.Row) bool {
+	var fields record.Record
+	_, err := fields.ParseFields(row.Fields)
+	return err == nil && ledger.IsRefusedContainer(row.ID, ledger.ParsedFields{Record: &fields})
 }
 
 func (c *selectionCopier) copyRecords(ctx context.Context, references []api.RecordReference) error {

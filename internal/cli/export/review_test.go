@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
 )
 
 func (f *fixture) selectRows(review, tag string) {
@@ -96,4 +97,28 @@ func TestFieldHashesEqualThoseOfTheWebPage(t *testing.T) {
 	}
 	require.NoError(t, json.Unmarshal(content, &sample))
 	assert.Equal(t, sample.Hashes, hashFields(sample.ID, decodeFields(sample.Fields)))
+}
+
+func TestReviewCallsNoRowGoneWhoseRecordTheSourceRefuses(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 1)
+	f.selectRows(`{"source":"mail","id":"0","tags":["hot"]}`, "hot")
+	f.handler.Intercept(apitest.Reply(api.ExportLine{End: true}), apitest.Reply(newSourceProblem(api.SourceInvalidResponse)))
+	f.requireFailure("source_failed")
+	assert.True(t, f.runExport().Complete)
+}
+
+func TestReviewCallsNoRowGoneWhileAFolderIsRefused(t *testing.T) {
+	for _, allowsIncomplete := range []bool{false, true} {
+		f := newFixture(t, "rows.jsonl", 2)
+		rows := f.handler.Rows
+		f.handler.Rows = []api.Row{rows[0], {Source: "mail", ID: "0.0", Fields: []byte(`{"unsearchable_parts":["folder: refused by the server"]}`)}}
+		f.selectRows(`{"source":"mail","id":"0","tags":["hot"]}{"source":"mail","id":"1","tags":["hot"]}`, "hot")
+		if f.Request.AllowIncomplete = allowsIncomplete; allowsIncomplete {
+			assert.Contains(t, f.runExport().MissingRows[0].Reason, "has refused a folder")
+			continue
+		}
+		f.requireFailure("source mail has refused a folder")
+		f.handler.Rows = rows
+		assert.True(t, f.runExport().Complete)
+	}
 }

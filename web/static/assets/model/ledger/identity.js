@@ -82,11 +82,13 @@ export function isSameRow(left, right, isRescoped) {
 }
 
 /**
- * Reports whether row stands for a folder, a mailbox or a partition whose rows the server has refused.
+ * Reports whether row stands for a folder, a mailbox, a directory, a partition or indexes whose rows the source has not served.
  * @param {Api.Row} row
  */
 export function isRefusedContainer(row) {
-  return listUnsearchableParts(row).some(
-    (part) => row.id.endsWith("unsearchable") || /^(?:folder|mailbox): refused/.test(part),
-  );
+  const [parts, withheldNames] = [listUnsearchableParts(row), [row.fields.unsearched_fields ?? []].flat()];
+  if (parts.length === 0 || row.fields.uid_validity) return false;
+  const folderPattern = withheldNames.length > 0 ? /^(?:folder|mailbox): / : /^(?:folder|mailbox): refused/;
+  const isDirectory = withheldNames.includes("key") && withheldNames.includes("size");
+  return isDirectory || parts.some((part) => folderPattern.test(part)) || /^\(unread\)$|unsearchable$/.test(row.id);
 }

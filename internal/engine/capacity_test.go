@@ -190,8 +190,8 @@ func TestMaxSourceCounts(t *testing.T) {
 		{"seekable, 1,000-byte cursors", makeSeekable(1000), maxSourceCounts{122, 122, 182}, maxSourceCounts{122, 122, 122}},
 		{"postgres", copyCapabilities(t, postgresEntry), maxSourceCounts{131, 131, 278}, maxSourceCounts{123, 123, 123}},
 		{"keyed gateway", copyCapabilities(t, gatewayEntry), maxSourceCounts{133, 133, 278}, maxSourceCounts{125, 125, 125}},
-		{"ordered", func(created *testSource) { created.setOrderedByID(true) }, maxSourceCounts{66, 75, 278}, maxSourceCounts{57, 68, 68}},
-		{"unordered", func(*testSource) {}, maxSourceCounts{75, 75, 279}, maxSourceCounts{57, 68, 68}},
+		{"ordered", func(created *testSource) { created.setOrderedByID(true) }, maxSourceCounts{75, 75, 278}, maxSourceCounts{68, 68, 68}},
+		{"unordered", func(*testSource) {}, maxSourceCounts{75, 75, 279}, maxSourceCounts{68, 68, 68}},
 	} {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
@@ -50,4 +51,25 @@ func TestCutCheckpointIsNoPageToken(t *testing.T) {
 		_, err = search(t, node, request)
 		requireProblem(t, err, api.CodeInvalidToken, "checkpoint of a count")
 	}
+}
+
+func TestEveryCheckpointOfLongCursorsFitsInARequest(t *testing.T) {
+	skipLongWalks(t)
+	runOnFakeClock(t, "500 sources", func(t *testing.T) {
+		sources := federationShape{sourceCount: 500, sequentialCount: 500, rowCount: 10_000, hasEqualSizes: true}.generate(newRandom(1))
+		for _, each := range sources {
+			each.setCursorBytes(1800)
+			each.capabilities.CursorType, each.capabilities.MaxPageSize = source.CursorOpaque, 5
+			each.latency = func() time.Duration { return 700 * time.Millisecond }
+		}
+		node := newCatalogEngine(t, sources, updateCatalog(t, nil, sources))
+		lines, err := runCount(t, node, api.SearchRequest{Query: "*"}, 0)
+		require.NoError(t, err)
+		for _, line := range lines {
+			require.Less(t, len(line.PageToken), api.MaxRequestBytes)
+		}
+		resumed, err := runCount(t, node, api.SearchRequest{PageToken: lines[len(lines)/2].PageToken}, 0)
+		require.NoError(t, err)
+		requireCounts(t, sources, resumed)
+	})
 }

@@ -37,6 +37,9 @@ func (e *Engine) Count(ctx context.Context, caller Caller, request *api.SearchRe
 	if err != nil {
 		return err
 	}
+	if token.IsCheckpoint(request.PageToken) && len(request.DropSources)+len(request.RestartSources) == 0 {
+		current.lastCheckpoint = removeWhitespace(request.PageToken)
+	}
 	options := count.Options{Limiter: e.limiter, CallerID: caller.ID, AllowIncomplete: request.AllowIncomplete, OpenSource: current.openCountedSource}
 	report := func(progress count.Progress) error { return current.reportCount(progress, false, emit) }
 	last, err := count.Run(ctx, options, progress, report)
@@ -174,6 +177,12 @@ func (w *openedWalk) reportCount(progress count.Progress, isEnd bool, emit func(
 		if err := w.termReport.addCounts(report, progress.Tally.Terms, w.engine.termKeys[0]); err != nil {
 			return err
 		}
+	}
+	if !isEnd { // A checkpoint that no request can hold gives way to an earlier one, from which the count is as right.
+		if len(report.PageToken) <= maxTermCheckpointBytes || w.lastCheckpoint == "" {
+			w.lastCheckpoint = report.PageToken
+		}
+		report.PageToken = w.lastCheckpoint
 	}
 	return emit(report)
 }

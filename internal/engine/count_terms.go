@@ -23,8 +23,6 @@ type termReport struct {
 	count.TermState
 	// queries is parallel to Terms.
 	queries []*query.Query
-	// lastCheckpoint is the latest that a request can hold.
-	lastCheckpoint string
 }
 
 // openTermReport returns nil unless request is a term report. It removes the terms from request and from its checkpoint.
@@ -36,7 +34,7 @@ func (e *Engine) openTermReport(request *api.SearchRequest) (*termReport, error)
 	case err != nil:
 		return nil, newInvalidTokenProblem(err)
 	case state != nil:
-		return resumeTermReport(state, terms, sealed)
+		return resumeTermReport(state, terms)
 	case terms == nil:
 		return nil, nil
 	case checkpoint != "":
@@ -53,8 +51,8 @@ func (e *Engine) openTermReport(request *api.SearchRequest) (*termReport, error)
 	return report, nil
 }
 
-func resumeTermReport(state *count.TermState, terms []string, checkpoint string) (*termReport, error) {
-	report := &termReport{TermState: *state, lastCheckpoint: checkpoint}
+func resumeTermReport(state *count.TermState, terms []string) (*termReport, error) {
+	report := &termReport{TermState: *state}
 	if terms != nil && !slices.Equal(terms, report.listTypedTerms()) {
 		return nil, api.NewProblem(api.CodeInvalidRequest, "terms differs from the terms with which the count of page_token began")
 	}
@@ -124,8 +122,7 @@ func (r *termReport) newTally() *count.TermTally {
 	return count.NewTermTally(len(r.Terms))
 }
 
-// addCounts adds the counts by term to report, and the terms to its checkpoint. If that has become too long for a request, it gives
-// way to an earlier one, from which the count is as right.
+// addCounts adds the counts by term to report, and the terms to its checkpoint.
 func (r *termReport) addCounts(report *CountReport, tally *count.TermTally, key []byte) error {
 	report.Terms = r.listTypedTerms()
 	report.TermCounts = tally.Describe(report.Terms, report.SourceNames, report.End)
@@ -133,9 +130,6 @@ func (r *termReport) addCounts(report *CountReport, tally *count.TermTally, key 
 		return nil
 	}
 	checkpoint, err := (&count.TermState{Terms: r.Terms, Tally: tally}).Seal(key, report.PageToken)
-	if len(checkpoint) <= maxTermCheckpointBytes || r.lastCheckpoint == "" {
-		r.lastCheckpoint = checkpoint
-	}
-	report.PageToken = r.lastCheckpoint
+	report.PageToken = checkpoint
 	return err
 }

@@ -605,5 +605,5 @@ func TestRandomUnreadableTimesAmongReorderedTiesLoseNoRow(t *testing.T) {
 		}
 		delivered.requireAll(t, model.listUnchangedMatchIDs())
 		require.True(t, isChanging || len(delivered.markedIDs) == 0, "marks without a change")
-	}, 312000889)
+	}, 312000889, 7740529)
 }

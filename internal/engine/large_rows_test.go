@@ -37,5 +37,5 @@ func TestDeletionBeforeLargeRowsKeepsThePosition(t *testing.T) {
 			expected = append(expected, fmt.Sprint("a/", id))
 		}
 		require.Equal(t, expected, requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(50)}))
-	})
+	}, 7720136)
 }

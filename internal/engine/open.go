@@ -45,6 +45,8 @@ type openedWalk struct {
 	hasPrefetchedValues bool
 	// termReport is nil unless the request is a count with terms.
 	termReport *termReport
+	// lastCheckpoint is the latest checkpoint of a count that a request can hold.
+	lastCheckpoint string
 }
 
 // openWalk validates request and authorizes caller. A page is always computed from a token that was opened, also a

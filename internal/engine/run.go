@@ -70,7 +70,7 @@ func (r *walkRun) startMerge(reader iterator.BatchReader, options merge.Options)
 	reader = r.formats
 	if options.ReadAhead == 0 {
 		r.recorder = bookmark.NewRecorder(reader, len(r.sources))
-		reader = r.recorder
+		reader, options.RestoreState = r.recorder, r.token.RestoreState
 	}
 	if order := r.token.Plan.Order; order != api.OrderInterleave {
 		r.turn = &turnReader{BatchReader: reader, walk: r.openedWalk, watermarkIndex: r.token.State.GetWatermarkIndex(order)}

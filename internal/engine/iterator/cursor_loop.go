@@ -135,6 +135,11 @@ func (r *cursorReader) reproduceJoin(
 // recoverFromContradiction handles a failure of proof.locate. A loop counts only if a search from the start of the
 // selection meets it, and the source then answers as it did before.
 func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, error) {
+	// An earlier page may have begun this search while the source had a fault. The new one must end within this page.
+	if failure.Code == api.SourceChanged && r.attempts.hasStoredSearch && r.hint.stall.length < maxHeldBatches/2 {
+		r.attempts.hasStoredSearch, r.attempts.heldBatchCount = false, maxHeldBatches
+		return r.startSearch()
+	}
 	if failure.Code == api.SourceChanged && !r.contract.HasKey &&
 		!r.contract.IsAddressable() { // A cycle may hide the anchor.
 		return r.rejectCycle(

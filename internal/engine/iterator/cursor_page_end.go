@@ -81,6 +81,7 @@ func (r *cursorReader) collectPageEnd(read *pendingRead, then func() (*Batch, er
 		if following := read.neighbor.reply; len(reply.Rows) > 0 && len(following.Rows) > 0 {
 			known.lastRow = newRowHash(hashReply(reply), pageEndHashWidth)
 			known.firstRow = newRowHash(following.Rows[0].Hash, pageEndHashWidth)
+			r.hasRecordedPageEnd = true
 		}
 		return then()
 	})
@@ -91,7 +92,7 @@ func (r *cursorReader) collectPageEnd(read *pendingRead, then func() (*Batch, er
 func (r *cursorReader) isKnownJoin(read *pendingRead, first int) bool {
 	known, later := &r.hint.estimates.pageEnd, read.reply.Rows
 	replyStart := len(r.buffer.rows) - len(later)
-	return len(later) > 0 && known.firstRow.matches(&later[0]) && known.lastRow.matches(&r.buffer.rows[replyStart-1]) &&
+	return !r.hasRecordedPageEnd && len(later) > 0 && known.firstRow.matches(&later[0]) && known.lastRow.matches(&r.buffer.rows[replyStart-1]) &&
 		r.proof.hasStableOrder() && len(r.listJoins(first, replyStart, false)) == 1
 }
 

@@ -47,6 +47,8 @@ type cursorReader struct {
 	hasNewRows bool
 	// hasRebuiltGuard is true once a search has replaced the cursors of a run-ahead guard.
 	hasRebuiltGuard bool
+	// hasRecordedPageEnd is true if the pageEnd of the hint comes from this reader, whose buffer then holds no second read.
+	hasRecordedPageEnd bool
 }
 
 // attempts is the state of the reader since its last new row.
@@ -68,6 +70,8 @@ type attempts struct {
 	hasStoredSearch, hasMissed bool
 	// isCentered is true if a read from an offset starts half a reply before the position.
 	isCentered bool
+	// missedDigests identifies the windows without the position after which a search has started.
+	missedDigests []uint32
 	// lastRead has given the last reply with rows.
 	lastRead *pendingRead
 }
@@ -287,16 +291,39 @@ func (r *cursorReader) arrive(read *pendingRead, located proof, found location) 
 			return r.retry()
 		}
 		r.learnShift(found.cut)
-		if found.cut < replyStart+read.reply.RetainedStart { // The matches after the position were not kept.
-			r.proof = located
-			r.endSearch(r.buffer.getHint(r.hint, found.cut, r.countOverlapRows(located)))
-			return r.retry()
-		}
-		return r.checkRepeats(read, located, &found, func() (*Batch, error) {
-			r.proof = located
-			deliver := func() (*Batch, error) { return r.deliverRows(read, found) }
-			return r.collectPrefixes(read, func() (*Batch, error) { return r.collectPageEnd(read, deliver) })
+		return r.retainMatches(read, found.cut-replyStart, func(isRetained bool) (*Batch, error) {
+			if !isRetained {
+				r.proof = located
+				r.endSearch(r.buffer.getHint(r.hint, found.cut, r.countOverlapRows(located)))
+				return r.retry()
+			}
+			return r.checkRepeats(read, located, &found, func() (*Batch, error) {
+				r.proof = located
+				deliver := func() (*Batch, error) { return r.deliverRows(read, found) }
+				return r.collectPrefixes(read, func() (*Batch, error) { return r.collectPageEnd(read, deliver) })
+			})
 		})
+	})
+}
+
+// retainMatches reports whether the reply of read has the matches from its row at index on. It repeats a read that has
+// dropped them, since a search from the hint may expect the position too late again.
+func (r *cursorReader) retainMatches(read *pendingRead, index int, then onVerdict) (*Batch, error) {
+	reply := read.reply
+	if index < 0 || index >= reply.RetainedStart {
+		return then(index >= 0)
+	}
+	again := &pendingRead{Read: read.Read}
+	again.Limit, again.FirstNewIndex, again.IsFallback = reply.Limit, index, false
+	return r.await(again, func(repeated *Reply) (*Batch, error) {
+		isUnchanged := slices.EqualFunc(repeated.Rows, reply.Rows, func(left, right ScannedRow) bool {
+			return left.Hash == right.Hash && left.Key == right.Key && left.ContentHash == right.ContentHash
+		})
+		if isUnchanged {
+			reply.Matches, reply.UnreadRows = repeated.Matches, repeated.UnreadRows
+			reply.RetainedStart, reply.RetainedEnd = repeated.RetainedStart, repeated.RetainedEnd
+		}
+		return then(isUnchanged)
 	})
 }
 

@@ -169,6 +169,10 @@ func (r *cursorReader) checkUnkeyedJoin(
 		switch {
 		case result != lookaheadRecurred && position.compareKeys(ahead.last.Rows) >= 0:
 			return then()
+		case result != lookaheadRecurred && position.hasRunStart: // The rows after the recorded start have changed.
+			position.hasRunStart, position.runStart = false, rowHash{}
+			r.proof = position
+			return r.retry()
 		case r.attempts.retryCount < loopRereadCount:
 			return r.retry()
 		}

@@ -1,12 +1,15 @@
 package iterator
 
 import (
+	"slices"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A position is sought by its hint, then in the rows near an offset, then by its key or a bisection, or else from the
-// first row. If all that fails, the page is refused with source_changed.
+// first row. If a source at rest still does not show a position with a key, the ties of that key come again with marks.
+// If all that fails, the page is refused with source_changed.
 
 const (
 	// maxRetries and maxSearches bound the attempts between two new rows, for a source that keeps changing meanwhile.
@@ -69,6 +72,9 @@ func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 		return r.retry()
 	}
 	if hint.stage != stageNone || !r.contract.IsAddressable() || hint.index == 0 || r.attempts.searchCount > 0 {
+		if err := r.restartUnreachableTies(); err != nil {
+			return nil, err
+		}
 		return r.startSearch()
 	}
 	r.closeBuffer()
@@ -79,6 +85,25 @@ func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 		hint.stage = stageWhole
 	}
 	return r.newEmptyBatch()
+}
+
+// tieRestarter is a proof whose key still leads to every unread row if its ties are given up.
+type tieRestarter interface {
+	// restartTies moves the position before its ties, and marks them.
+	restartTies() error
+}
+
+// restartUnreachableTies is the last resort of a position with a key. It applies if the rows of the buffer have already
+// led to a search since the last new row, which a further search would then only repeat.
+func (r *cursorReader) restartUnreachableTies() error {
+	restarter, hasKey := r.proof.(tieRestarter)
+	digest := addRowsToDigest(uint32(len(r.buffer.rows)), r.buffer.rows)
+	if !slices.Contains(r.attempts.missedDigests, digest) {
+		r.attempts.missedDigests = append(r.attempts.missedDigests, digest)
+	} else if hasKey && len(r.buffer.rows) > 0 {
+		return restarter.restartTies()
+	}
+	return nil
 }
 
 // findNearbyIndex returns the index from which a position is sought that deletions have shifted. If one reply does

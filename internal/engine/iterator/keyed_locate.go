@@ -369,6 +369,15 @@ func (r *tieRun) restartRun(repeats tieRepeats) (location, error) {
 	return location{cut: r.start, firstEvidence: max(r.start-1, 0)}, err
 }
 
+func (p *keyedProof) restartTies() error {
+	if p.tieCount == 0 {
+		return nil
+	}
+	err := p.addRepeats(tieRepeats{marksTies: true})
+	p.keyedPosition = keyedPosition{key: p.key, repeats: p.repeats, streamState: p.streamState}
+	return err
+}
+
 // addRepeats makes the repeats of the position cover added too.
 func (p *keyedPosition) addRepeats(added tieRepeats) error {
 	earlier := p.repeats

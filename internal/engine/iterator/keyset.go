@@ -101,7 +101,8 @@ func (k *KeysetIterator) locate(reply *Reply) (cut int, isFound bool) {
 	switch {
 	case hasAnchor && (!hasDigest || getDigest(cut) == position.digest):
 	case hasDigest && cut > 1 && cut-1 <= len(rows) && uint16(getDigest(cut-1))+position.anchor == uint16(position.digest):
-		cut-- // Only the anchor was deleted.
+		cut-- // Only the anchor was deleted, or rows were inserted directly before it.
+		position.markAnchor((position.digest-getDigest(cut))&(1<<digestWidth-1), rows[cut:])
 		position.rowCount, position.anchor, position.digest = position.rowCount-1, uint16(rows[cut-1].Hash), getDigest(cut)
 	default:
 		k.restart(rows)
@@ -156,16 +157,17 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 		}
 	}
 	batch.Matches, batch.UnreadRows = reply.cutMatches(cut, cut+len(rows))
-	markedCount, _ := k.position.countMarkedRows(rows)
+	markedCount := k.position.countMarkedRows(rows)
+	isMarked := func(index int) bool { return index < markedCount || k.position.isFormerAnchor(rows[index]) }
 	for index := range batch.Matches {
 		match := &batch.Matches[index]
 		// The report of a gap stays where it stands.
 		match.IsKeyUnreadable = match.IsKeyUnreadable || match.LacksKey && match.MayRepeat
-		match.Key, match.MayRepeat = rows[match.Index].Key, match.MayRepeat || match.Index < markedCount
+		match.Key, match.MayRepeat = rows[match.Index].Key, match.MayRepeat || isMarked(match.Index)
 	}
 	for index := range batch.UnreadRows {
 		row := &batch.UnreadRows[index]
-		row.MayRepeat = row.MayRepeat || row.Index < markedCount
+		row.MayRepeat = row.MayRepeat || isMarked(row.Index)
 	}
 	if k.needsReversal && len(batch.Matches) > 0 {
 		first := batch.Matches[0].Index

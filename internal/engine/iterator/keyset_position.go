@@ -1,6 +1,9 @@
 package iterator
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // keysetPosition says which rows of a keyset were consumed, for the case that a token drops the cursor.
 type keysetPosition struct {
@@ -9,7 +12,7 @@ type keysetPosition struct {
 	anchor uint16
 	digest uint32
 	// marksRows is true once the stream has started again. Its rows are then marked up to the one with the digest
-	// marksEnd, or to the end if that is unknownDigest.
+	// marksEnd, or to the end if that is unknownDigest. Without marksRows, only that row is marked.
 	marksRows bool
 	marksEnd  uint32
 }
@@ -27,18 +30,31 @@ const (
 )
 
 // countMarkedRows returns the number of the first of rows, which follow p, that may have been consumed before.
-func (p *keysetPosition) countMarkedRows(rows []ScannedRow) (count int, endsMarks bool) {
-	for ; count < len(rows) && p.marksRows && !endsMarks; count++ {
-		endsMarks = p.marksEnd != unknownDigest && addToDigest(0, rows[count].Hash) == p.marksEnd
+func (p *keysetPosition) countMarkedRows(rows []ScannedRow) (count int) {
+	for endsMarks := false; count < len(rows) && p.marksRows && !endsMarks; count++ {
+		endsMarks = p.isFormerAnchor(rows[count])
 	}
-	return count, endsMarks
+	return count
+}
+
+func (p *keysetPosition) isFormerAnchor(row ScannedRow) bool {
+	return p.marksEnd != unknownDigest && addToDigest(0, row.Hash) == p.marksEnd
+}
+
+// markAnchor marks the anchor, which has digest and no longer precedes the position, wherever it comes. If following
+// holds it, so are the rows before it, because a full token keeps marksRows and drops the digest.
+func (p *keysetPosition) markAnchor(digest uint32, following []ScannedRow) {
+	if !p.marksRows {
+		p.marksEnd = digest
+		p.marksRows = slices.ContainsFunc(following, p.isFormerAnchor)
+	}
 }
 
 func (p keysetPosition) advance(rows []ScannedRow) keysetPosition {
 	if len(rows) == 0 {
 		return p
 	}
-	if _, endsMarks := p.countMarkedRows(rows); endsMarks {
+	if p.marksEnd != unknownDigest && slices.ContainsFunc(rows, p.isFormerAnchor) {
 		p.marksRows, p.marksEnd = false, unknownDigest
 	}
 	hasDigest := p.rowCount == 0 || p.digest != unknownDigest

@@ -348,6 +348,14 @@ func (p *mixedProof) completeLocation(rows, completed *window, found location, i
 	return found, nil
 }
 
+func (p *mixedProof) restartTies() error {
+	if p.keyed.tieCount > 0 {
+		p.mixedState = mixedState{marksUnkeyed: true}
+	}
+	defer p.selectRules(false)
+	return p.keyed.restartTies()
+}
+
 // recordRunStart keeps the last row before the ties, which the reader may have to find again. earlier holds the rows of
 // the window before them.
 func (p *mixedProof) recordRunStart(earlier []ScannedRow, result outcome) {

@@ -27,7 +27,9 @@ type resultCapCheck struct {
 	hasUnkeyedEnd bool
 	// seeksNullRow is true if the later row is the last one of the trailing segment.
 	seeksNullRow bool
-	advice       string
+	// isBeforeEnd is true if the stream has yet to read the rows up to the end, of which lastRow may be an earlier one.
+	isBeforeEnd bool
+	advice      string
 	// isUndecided is set if there is a later row, and the check has not learned whether the cursors lead to it.
 	isUndecided bool
 }
@@ -87,7 +89,7 @@ func (c *resultCapCheck) followCursors(first Read, hash uint64) {
 	c.findRow(first, maxResultCapReplayRows, isLater, func(reached probeResult) error {
 		switch {
 		case reached.isFound:
-		case first.Cursor.Valid && (!c.contract.IsAddressable() || c.hasUnkeyedEnd):
+		case first.Cursor.Valid && (!c.contract.IsAddressable() || c.hasUnkeyedEnd || c.isBeforeEnd):
 			first.Cursor = source.Cursor{}
 			c.followCursors(first, hash)
 		case reached.isEnded:
@@ -191,7 +193,7 @@ func (c *cappedIterator) AcceptReply(reply *Reply) (*Batch, error) {
 	if end, _ := batch.Resumer.GetContinuation(batch.RowCount); end.Continuation.Key.Compare(c.check.lastRow.Key) > 0 {
 		c.check.lastRow, c.check.comparesTies = ScannedRow{Key: end.Continuation.Key}, false
 	}
-	c.last = batch
+	c.last, c.check.isBeforeEnd = batch, !batch.IsLast
 	c.check.start()
 	return nil, nil
 }

@@ -47,12 +47,17 @@ func (f *Frontier) GetMinKey(index int) (key iterator.Key, exists bool) {
 	switch current := &f.state.Sources[index]; {
 	case current.HasSeekKey:
 		key, exists = current.SeekKey, true
-	case current.Continuation.Position == "":
+	case current.Continuation.Position == "", current.MayRescan: // No delivered row has that key.
 		return current.Continuation.Key, true
 	case current.Continuation.GetKind() == iterator.KindKeyed:
 		key, exists = iterator.GetKeyAfter(current.Continuation.Key, f.order == api.OrderNewest)
 	}
 	return key, exists && key.Compare(f.state.Sources[index].Bound) <= 0
+}
+
+// StoreSeekKey makes MayRescan, which a token holds, say that the key of the continuation resumes a scan too.
+func (s *SourceState) StoreSeekKey() {
+	s.MayRescan = s.MayRescan || s.HasSeekKey && s.Continuation.Position != "" && s.SeekKey.Compare(s.Continuation.Key) <= 0
 }
 
 // StartAtFrontier sets the position of s, which a token has reduced to key and to its Bound. A filtered source starts

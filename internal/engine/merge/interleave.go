@@ -62,6 +62,7 @@ func (w *Walk) interleave() error {
 			}
 			hasExtraSlot = true
 			w.forecastTurns()
+			w.requestWaitingSources(2*w.countTimeouts(), 0, 0) // Otherwise hung sources would time out one after another.
 		}
 		if err := w.continueTurn(); err != nil {
 			return err
@@ -71,6 +72,15 @@ func (w *Walk) interleave() error {
 		w.selectTurn()
 	}
 	return nil
+}
+
+func (w *Walk) countTimeouts() (count int) {
+	for _, failure := range w.page.Failures {
+		if failure.Err.Code == api.SourceTimeout {
+			count++
+		}
+	}
+	return count
 }
 
 // assignExtraSlot gives the turn to the first deferred source that has not failed, and reports whether there is one. It applies when

@@ -20,7 +20,7 @@ const (
 	maxSearchCount = 12
 	// replayLengthFactor times the full replies up to the position are added to the bound, since replies can be short.
 	replayLengthFactor = 32
-	// A page that has reached the bound still makes maxLastSearchCount searches, of maxLastSearchReplies together.
+	// A page that has reached the bound still makes maxLastSearchCount searches, of one replay and maxLastSearchReplies together.
 	maxLastSearchCount, maxLastSearchReplies = 3, 256
 )
 
@@ -54,9 +54,14 @@ func (s *Stall) ComputeCost(maxCost int64) int64 {
 func (s *Stall) ComputeMaxCost(maxEmptyReplies int, rowCount int64, window int) int64 {
 	maxCost := int64(cmp.Or(maxEmptyReplies, DefaultMaxEmptyReplies))
 	if s.hasSearched {
-		maxCost = max(maxCost, DefaultMaxEmptyReplies) + replayLengthFactor*(rowCount/int64(max(window, 1)))
+		maxCost = max(maxCost, DefaultMaxEmptyReplies) + countReplayReplies(rowCount, window)
 	}
 	return min(maxCost, MaxStallCost-1)
+}
+
+// countReplayReplies returns a bound on the replies that lead past rowCount rows.
+func countReplayReplies(rowCount int64, window int) int64 {
+	return replayLengthFactor * (rowCount / int64(max(window, 1)))
 }
 
 // NewError returns the failure of a source whose stall has exceeded its bound.
@@ -92,8 +97,9 @@ func (w *Walk) checkProgress(index int) *source.Error {
 			return nil
 		}
 	}
-	if stall := &current.stall; stall.hasSearched && stall.searchCount <= maxLastSearchCount && stall.batchCount < maxLastSearchReplies {
-		w.isUninterruptible = true // The source may have stopped changing, so a short search gets to its end.
+	maxReplies := maxLastSearchReplies + countReplayReplies(w.state.Sources[index].RowCount, w.plan.Sources[index].Window)
+	if stall := &current.stall; stall.hasSearched && stall.searchCount <= maxLastSearchCount && stall.batchCount < maxReplies {
+		w.isUninterruptible = true // The source may have been repaired, so a search of any depth gets to its end.
 		return nil
 	}
 	w.refusedStallCost = min(cost, MaxStallCost)

@@ -142,6 +142,8 @@ type SourceState struct {
 	IsStalled bool
 	// HasTimedOut is true if the source's last request in this walk timed out.
 	HasTimedOut bool
+	// HasFailed is true if the source was passed over on the way to this state. A token does not hold it.
+	HasFailed bool
 	// IsRecovering is true while the position is being sought again.
 	IsRecovering bool
 	// IsRestarted is true if the source is being read a second time.
@@ -151,7 +153,8 @@ type SourceState struct {
 	// IsBursty is true if the source has lately had far more rows in a span of time than RowsPerDelivery allows.
 	IsBursty   bool
 	HasSeekKey bool
-	// MayRescan is true if an earlier page may have consumed the rows before the next match.
+	// MayRescan is true if an earlier page may have consumed the rows before the next match. No row from the key of
+	// Continuation on was then delivered.
 	MayRescan bool
 	Density   Density
 }

@@ -51,7 +51,7 @@ func (w *Walk) mergeByTime() error {
 	}
 	merge.setSiteHorizon()
 	merge.forecastHeads()
-	for !w.isPageFinished() {
+	for !w.isPageFinished() || merge.extendScan() {
 		index := merge.findLeastHead()
 		if index < 0 {
 			w.page.StopReason = api.StopUnavailable

@@ -34,6 +34,8 @@ type Options struct {
 	// CanStore reports whether the token of state keeps the cursors of the sources at indexes. A page ends in the middle of a
 	// search only then. If it is nil, every token does.
 	CanStore func(state *State, indexes []int) bool
+	// RestoreState, if set, returns state as a token holds it, or nil if none can. Only a Walk of one page sets it.
+	RestoreState func(state *State) *State
 	// GetMaxEmptyReplies, if set, returns that setting of the source at index, or zero for the default.
 	GetMaxEmptyReplies func(index int) int
 	// GetSiteShare is nil unless a source is behind a gateway. It returns the share of the sources that are at the site of the
@@ -304,7 +306,7 @@ func (w *Walk) skipFailedSource(index int, err error) error {
 	}
 	w.page.Failures = append(w.page.Failures, failure)
 	w.inputs[index].hasFailed, w.state.HasFailures = true, true
-	w.state.Sources[index].HasTimedOut = sourceError.Code == api.SourceTimeout
+	w.state.Sources[index].HasFailed, w.state.Sources[index].HasTimedOut = true, sourceError.Code == api.SourceTimeout
 	return nil
 }
 

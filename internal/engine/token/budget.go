@@ -146,6 +146,7 @@ func (t *Token) reserveRoom() error {
 	}
 	acceptAny := func(plan.Source) bool { return true }
 	if t.fallBackUntilFit(true, acceptAny) {
+		t.restoreOrders(preferred)
 		return nil
 	}
 	usage := t.GetUsage()
@@ -171,6 +172,32 @@ func (t *Token) reserveRoom() error {
 		usage.PositionBytes = (globalWidth + minimalWidth + maxSlotWidth + 7) / 8
 	}
 	return &BudgetError{Usage: usage, Order: walkPlan.Order, SourceCount: len(walkPlan.Sources)}
+}
+
+// restoreOrders gives the sources that have fallen back to no order their methods in preferred again, if the worst state
+// then fits. A full token then costs requests or marks, whereas a change in a source without an order costs its position.
+func (t *Token) restoreOrders(preferred []plan.Source) {
+	fitted := slices.Clone(t.Plan.Sources)
+	for index := range fitted {
+		if fitted[index].Method.Class == iterator.ClassUnordered {
+			t.Plan.Sources[index] = preferred[index]
+		}
+	}
+	if _, worstExcess := t.measureExcess(); worstExcess > 0 {
+		t.Plan.Sources = fitted
+		t.EncodePlan()
+	}
+}
+
+// exceedsCursorReserve reports whether restoreOrders may have given sources more than the token has reserved for them.
+// Each page would read such a source from its start if it lost its cursor.
+func (t *Token) exceedsCursorReserve() bool {
+	isOrdered := func(planned plan.Source) bool { return planned.Method.Class == iterator.ClassOrdered }
+	if t.Plan.SlotBudget > 0 || t.Plan.UsesCatalog || !slices.ContainsFunc(t.Plan.Sources, isOrdered) {
+		return false
+	}
+	usage := t.GetUsage()
+	return usage.FixedBytes+usage.PositionBytes > usage.CapacityBytes
 }
 
 // fallBackUntilFit moves sources to fallbacks that isAccepted, those that save most first, and reports whether the worst state

@@ -5,12 +5,18 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // frontierWidth bounds the fields of a frontier that are not per source, and the seekable sources that keep a
 // continuation while none fails: the one inside a run of ties, and the one whose turn it is.
 const frontierWidth = boundsHeaderWidth + 400 + 2*260
+
+// scannedSourceWidth is what a source that its gateway scans takes beyond a minimal continuation, which it always keeps:
+// its index, its bound, and the count and the digest of the consumed rows without a time.
+const scannedSourceWidth = 8 + 30 + 48
 
 // reserveCatalogRoom establishes the size bound of a plan that is pinned in the catalog. Its positions do not all fit,
 // so a time order reserves a frontier, and the interleave a window.
@@ -62,6 +68,9 @@ func (t *Token) measureCatalogReserve() int {
 	for index := range t.Plan.Sources {
 		switch planned := &t.Plan.Sources[index]; getDefaultRole(planned) {
 		case roleAhead:
+			if planned.IsScanned && t.Plan.RuleRevision != source.RuleRevisionFormat6 {
+				width += worstSizing.getMinimalWidth(order, planned) + scannedSourceWidth
+			}
 			if width += coarseBoundWidth; !planned.OmitsStreamFormat {
 				width += streamFormatWidth
 			}
@@ -73,6 +82,18 @@ func (t *Token) measureCatalogReserve() int {
 		}
 	}
 	return width + frontierWidth + max(tightWidth, worstWidth+maxSlotWidth)
+}
+
+// canHoldStartedSources reports whether the sources of a window that have consumed a row fit in every later state. They
+// exceed the slots if failed sources have held all of those.
+func (t *Token) canHoldStartedSources(state *merge.State) bool {
+	width := 0
+	for index := range state.Sources {
+		if current := &state.Sources[index]; current.Status == merge.Active && current.RowCount > 0 {
+			width += worstSizing.getMinimalWidth(api.OrderInterleave, &t.Plan.Sources[index])
+		}
+	}
+	return width <= t.Plan.SlotBudget+measureMaxWindowSlot(t.Plan)
 }
 
 // measureCatalogPositions returns the least number of bits for the positions of a walk with a catalog.

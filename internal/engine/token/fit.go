@@ -76,6 +76,7 @@ func (t *Token) fit(buffer []byte, state *merge.State) (*fitting, error) {
 	}
 	f := &fitting{token: t, state: *state, original: state, payload: buffer}
 	switch {
+	case t.Plan.HasWindow() && state.HasFailures && !t.canHoldStartedSources(state):
 	case f.fitContinuations():
 		return f, nil
 	case t.allowsFrontier():
@@ -93,15 +94,46 @@ func (f *fitting) fitContinuations() bool {
 			}
 		}
 	}
+	if f.token.Plan.HasWindow() && !f.write(nil) {
+		f.dropDeferredTimeouts()
+	}
 	if f.writeFullDetail() || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) {
 		return true
 	}
 	if f.token.Plan.UsesCatalog && f.token.allowsFrontier() { // Its plan has reserved the cursors only beside a frontier.
 		return f.reduce(iterator.DetailGuarded, f.hasReservedCursor) || f.reduce(iterator.DetailMinimal, f.hasReservedCursor)
 	}
+	if f.token.exceedsCursorReserve() && (f.dropIDs() || f.writeLevel(floorLevel)) {
+		return true
+	}
 	// The source whose turn it is keeps its cursor to the last, so that the walk advances at any depth.
 	return f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) ||
 		f.writeFloorLevels()
+}
+
+// dropIDs takes the id of the anchor from the sources that ids order, one at a time, and reports whether the payload then
+// fits. They would lose it with their cursors too.
+func (f *fitting) dropIDs() bool {
+	for index := range f.state.Sources {
+		if f.token.Plan.Sources[index].Method.IsOrderedByID() && f.hasOwnContinuation(index) {
+			f.setDetail(index, f.getDetail(index))
+			current := &f.state.Sources[index].Continuation
+			if current.Position = current.Shorten(iterator.DetailGuarded).Position; f.write(nil) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// dropDeferredTimeouts clears HasTimedOut of the sources outside the window, for whose states no space is reserved.
+func (f *fitting) dropDeferredTimeouts() {
+	for index, isSlotless := range merge.ListSlotless(f.token.Plan.GetMergePlan(), f.original) {
+		if isSlotless && f.state.Sources[index].HasTimedOut {
+			f.setDetail(index, f.getDetail(index))
+			f.state.Sources[index].HasTimedOut = false
+		}
+	}
 }
 
 // writeFullDetail reports whether the payload fits without lowering a detail. The histories of the sources without a

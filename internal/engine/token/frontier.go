@@ -71,6 +71,10 @@ func (t *Token) newFrontier(state *merge.State) *frontier {
 		case isInProgress, (current.Continuation.Position != "" || current.Bound == iterator.LastKey) &&
 			t.directory.mayLackRanges(walkPlan.Sources[index].Name):
 			f.roles[index] = roleOwn
+		// A failed source stays where it is, and the bounds of the others would be rounded by their distance from it.
+		case current.HasFailed && starts.IsAhead(index):
+			low, _ := starts.GetKey(index)
+			f.roles[index], ranges = roleBehind, append(ranges, keyRange{low: low, high: low, rank: len(ranges)})
 		case !starts.IsAhead(index):
 			f.roles[index] = roleOwn
 			if low, exists := starts.GetMinKey(index); exists {

@@ -103,6 +103,9 @@ func (c *stateCodec) codeSourceAt(state *merge.State, index int) {
 	}
 	startWidth := c.Writer.GetWidth()
 	c.copied = state.Sources[index]
+	if c.frontier != nil && isSeekable(c.plan.Sources[index]) {
+		c.copied.StoreSeekKey()
+	}
 	if c.codeSource(&c.plan.Sources[index], &c.copied); c.widths != nil {
 		c.widths[index] = c.Writer.GetWidth() - startWidth
 	}

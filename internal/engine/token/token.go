@@ -79,6 +79,19 @@ func (t *Token) CanStore(state *merge.State, indexes []int) bool {
 	return err == nil && !slices.ContainsFunc(indexes, func(index int) bool { return !fitted.keepsHint(index) })
 }
 
+// RestoreState returns state as it is when its token is opened, or nil if it does not fit.
+func (t *Token) RestoreState(state *merge.State) *merge.State {
+	payload, err := t.Encode(state)
+	if err != nil {
+		return nil
+	}
+	opened, err := DecodePayload(payload, t.directory)
+	if err != nil {
+		return nil
+	}
+	return opened.State
+}
+
 // Open authenticates and decodes text. Its error completes the sentence "the token is invalid because", or is ErrTooNew.
 func (r *KeyRing) Open(text string, directory *Directory) (*Token, error) {
 	sealed, err := r.decrypt(text)

@@ -133,6 +133,13 @@ var (
 	maxTime = time.Date(9999, time.December, 31, 23, 59, 59, 999_999_999, time.UTC)
 )
 
+var (
+	// minPortableTime is the earliest time that the date parsers of common languages accept.
+	minPortableTime = time.Date(1, time.January, 1, 0, 0, 0, 0, time.UTC)
+	// minUpperLimitTime does not exceed the greatest time that a connector shows, at any precision.
+	minUpperLimitTime = maxTime.Truncate(time.Second)
+)
+
 // maxZoneOffsetDays exceeds the offset of any readable time, by which its value in UTC can lie beyond those.
 const maxZoneOffsetDays = 7
 

@@ -1,20 +1,9 @@
 package iterator
 
-import (
-	"time"
-
-	"github.com/fedsearch/fedsearch/internal/query"
-)
+import "github.com/fedsearch/fedsearch/internal/query"
 
 // A row's time can lie beyond the times that a range may name, and a connector that supplies the sort keys shows all
 // such times as the nearest one that RFC 3339 has. This file has the rules for the keys at those limits.
-
-var (
-	// minPortableTime is the earliest time that the date parsers of common languages accept.
-	minPortableTime = time.Date(1, time.January, 1, 0, 0, 0, 0, time.UTC)
-	// minUpperLimitTime does not exceed the greatest time that a connector shows, at any precision.
-	minUpperLimitTime = maxTime.Truncate(time.Second)
-)
 
 // getRangeStart returns the start of the narrowest range that holds all rows from key on, which has a value. It
 // reports false if only the whole stream does.

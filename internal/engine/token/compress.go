@@ -12,10 +12,18 @@ import (
 // maxDecompressedSize is above the size of any query that the parser accepts, together with its plan.
 const maxDecompressedSize = 1 << 20
 
-var compressors = sync.Pool{New: func() any {
-	writer, _ := flate.NewWriter(nil, flate.BestCompression) // It fails only for an invalid level.
-	return writer
-}}
+// maxCompressorCount bounds the memory of the compressors, of which each takes 1.5 MiB. A sync.Pool would keep one for each core, and
+// build them again after every other garbage collection.
+const maxCompressorCount = 4
+
+// compressors holds the idle compressors, with nil for one that has yet to be built.
+var compressors = func() chan *flate.Writer {
+	idle := make(chan *flate.Writer, maxCompressorCount)
+	for range maxCompressorCount {
+		idle <- nil
+	}
+	return idle
+}()
 
 type decompressor struct {
 	input  bytes.Reader
@@ -26,8 +34,11 @@ type decompressor struct {
 var decompressors = sync.Pool{New: func() any { return &decompressor{reader: flate.NewReader(nil)} }}
 
 func compress(data []byte) []byte {
-	writer, _ := compressors.Get().(*flate.Writer)
-	defer compressors.Put(writer)
+	writer := <-compressors
+	defer func() { compressors <- writer }()
+	if writer == nil {
+		writer, _ = flate.NewWriter(nil, flate.BestCompression) // It fails only for an invalid level.
+	}
 	var output bytes.Buffer
 	writer.Reset(&output)
 	_, _ = writer.Write(data) // Writes to a bytes.Buffer do not fail.

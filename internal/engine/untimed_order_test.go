@@ -133,3 +133,17 @@ func formatSortedRows(secondByID map[int]int) (rows []string) {
 	}
 	return rows
 }
+
+func TestSourceThatGainsNullKeysContinuesInParallelRanges(t *testing.T) {
+	t.Parallel()
+	listed := newListSource(pushedTimeField).declare(source.NullKeysUndeclared)
+	listed.capabilities.MaxPageSize, listed.capabilities.OrdersTiesByID, listed.rows = 10, true, []string{timelessRow}
+	for id := range 1500 {
+		listed.rows = append(listed.rows, formatTimedRow(100+id, id))
+	}
+	node := newListEngine(t, listed)
+	rows, request := readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)}, 1)
+	request.PageSize = new(1000)
+	rows = append(rows, requireRows(t, redeclare(t, node, 0, source.NullKeysFirst, false), request)...)
+	requireUnmarkedRowsOnce(t, rows, len(listed.rows))
+}

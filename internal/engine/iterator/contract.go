@@ -115,20 +115,15 @@ func New(contract *Contract, start Start) (Iterator, error) {
 
 // newUnguardedIterator is New for a caller that serves the reads of the guard.
 func newUnguardedIterator(contract *Contract, start Start) (Iterator, error) {
-	created, err := newIteratorOfKind(contract, start)
-	if err != nil {
-		return nil, err
-	}
-	return rankUntimedRows(contract, &start, created), nil
-}
-
-// newIteratorOfKind is New for the class of contract and the kind of the continuation.
-func newIteratorOfKind(contract *Contract, start Start) (Iterator, error) {
 	stored := &start.Continuation
 	isKeyed := stored.GetKind() == KindKeyed || stored.Position == ""
 	switch {
 	case contract.Class == ClassKeyset && (!isKeyed || *stored == Continuation{}):
-		return NewKeysetIterator(contract, start)
+		created, err := NewKeysetIterator(contract, start)
+		if err != nil {
+			return nil, err
+		}
+		return rankUntimedRows(contract, &start, created), nil
 	case isKeyed && (contract.HasKey || contract.Class == ClassKeyset && contract.isTimeOrder()):
 		return newKeyedIterator(contract, start)
 	}
@@ -138,10 +133,13 @@ func newIteratorOfKind(contract *Contract, start Start) (Iterator, error) {
 // newCursorIterator is New for a stream that only its cursors lead through.
 func newCursorIterator(contract *Contract, start Start) (Iterator, error) {
 	created, err := NewSequentialIterator(contract, start)
-	if err != nil || !contract.needsResultCapCheck() {
-		return created, err
+	if err != nil {
+		return nil, err
 	}
-	capped := newCappedIterator(contract, created)
+	if !contract.needsResultCapCheck() {
+		return rankUntimedRows(contract, &start, created), nil
+	}
+	capped := rankUntimedRows(contract, &start, newCappedIterator(contract, created))
 	if contract.seeks() {
 		return &rangeUpgradeIterator{Iterator: capped, contract: contract, startRowCount: start.RowCount}, nil
 	}

@@ -72,6 +72,8 @@ type attempts struct {
 	isCentered bool
 	// missedDigests identifies the windows without the position after which a search has started.
 	missedDigests []uint32
+	// foundHash is that of the row after which the position was last found.
+	foundHash uint64
 	// lastRead has given the last reply with rows.
 	lastRead *pendingRead
 }
@@ -290,7 +292,9 @@ func (r *cursorReader) arrive(read *pendingRead, located proof, found location) 
 			r.endSearch(r.buffer.getHint(r.hint, found.cut, int64(found.cut-found.firstEvidence)))
 			return r.retry()
 		}
-		r.learnShift(found.cut)
+		if r.learnShift(found.cut); found.cut > 0 {
+			r.attempts.foundHash = r.buffer.rows[found.cut-1].Hash
+		}
 		return r.retainMatches(read, found.cut-replyStart, func(isRetained bool) (*Batch, error) {
 			if !isRetained {
 				r.proof = located

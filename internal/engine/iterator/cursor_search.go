@@ -98,9 +98,12 @@ type tieRestarter interface {
 func (r *cursorReader) restartUnreachableTies() error {
 	restarter, hasKey := r.proof.(tieRestarter)
 	digest := addRowsToDigest(uint32(len(r.buffer.rows)), r.buffer.rows)
-	if !slices.Contains(r.attempts.missedDigests, digest) {
+	// A window without the row at which a search has ended comes from a cursor that leads back, which is refused instead.
+	spansPosition := r.hint.stage >= stageBisected || findHash(r.buffer.rows, r.attempts.foundHash) >= 0
+	switch {
+	case !slices.Contains(r.attempts.missedDigests, digest):
 		r.attempts.missedDigests = append(r.attempts.missedDigests, digest)
-	} else if hasKey && len(r.buffer.rows) > 0 {
+	case hasKey && spansPosition && !hasDuplicates(r.buffer.rows):
 		return restarter.restartTies()
 	}
 	return nil

@@ -40,10 +40,10 @@ type untimedRowIterator struct {
 	isDecided, hasTimedRows bool
 }
 
-// rankUntimedRows returns created, within an untimedRowIterator if the stream needs one.
+// rankUntimedRows returns created, which is no BatchQueue, within an untimedRowIterator if it reads a time order.
 func rankUntimedRows(contract *Contract, start *Start, created Iterator) Iterator {
 	segment := contract.getNullSegment()
-	if _, isRanged := created.(*RangeIterator); isRanged || !contract.isTimeOrder() {
+	if !contract.isTimeOrder() {
 		return created
 	}
 	ranked := &untimedRowIterator{Iterator: created, contract: contract, prober: prober{contract: contract}, rowCount: start.RowCount}

@@ -214,7 +214,7 @@ func (l *anchorLocator) locateByAnchor(index int) (_ location, isDecided bool) {
 	cut := index + 1
 	shift := l.getShift(cut)
 	switch {
-	case index < 0, l.hasRejectedAnchor && !l.precedesSuccessor(cut):
+	case index < 0, l.hasRejectedAnchor && !l.precedesSuccessor(cut), l.hasFailedSearch && l.isEdited(index):
 		return missed, false
 	case l.contract.Class != ClassUnordered: // Its rows cannot move.
 		return l.accept(cut), true

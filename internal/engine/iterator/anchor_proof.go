@@ -23,6 +23,8 @@ type anchorProof struct {
 	hasRejectedAnchor bool
 	// hasSameStart is true if it has started with the same first row as the walk.
 	hasSameStart bool
+	// hasFailedSearch is true if a whole search has not found the position, which an edit of the anchor then explains.
+	hasFailedSearch bool
 }
 
 // decodeAnchorProof returns the proof of stored, which has KindKeyless or only a key.
@@ -155,6 +157,7 @@ func (p *anchorProof) consumeRows(rows, following []ScannedRow) {
 	}
 	p.rowCount += int64(len(rows))
 	p.startKey, p.candidate, p.verdict, p.wasReached = FirstKey, rowHash{}, candidateUnchecked, false
+	p.hasFailedSearch = false
 	p.resetSearch()
 	p.setAnchor(rows, following)
 }

@@ -136,8 +136,9 @@ func (r *cursorReader) reproduceJoin(
 // selection meets it, and the source then answers as it did before.
 func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, error) {
 	// An earlier page may have begun this search while the source had a fault. The new one must end within this page.
-	if failure.Code == api.SourceChanged && r.attempts.hasStoredSearch && r.hint.stall.length < maxHeldBatches/2 {
-		r.attempts.hasStoredSearch, r.attempts.heldBatchCount = false, maxHeldBatches
+	anchored, isKeyless := r.proof.(*anchorProof)
+	if isKeyless && failure.Code == api.SourceChanged && r.attempts.hasStoredSearch && r.hint.stall.length < maxHeldBatches/2 {
+		r.attempts.hasStoredSearch, r.attempts.heldBatchCount, anchored.hasFailedSearch = false, maxHeldBatches, true
 		return r.startSearch()
 	}
 	if failure.Code == api.SourceChanged && !r.contract.HasKey &&

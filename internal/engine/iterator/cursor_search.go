@@ -99,7 +99,7 @@ func (r *cursorReader) restartUnreachableTies() error {
 	restarter, hasKey := r.proof.(tieRestarter)
 	digest := addRowsToDigest(uint32(len(r.buffer.rows)), r.buffer.rows)
 	// A window without the row at which a search has ended comes from a cursor that leads back, which is refused instead.
-	spansPosition := r.hint.stage >= stageBisected || findHash(r.buffer.rows, r.attempts.foundHash) >= 0
+	spansPosition := findHash(r.buffer.rows, r.attempts.foundHash) >= 0
 	switch {
 	case !slices.Contains(r.attempts.missedDigests, digest):
 		r.attempts.missedDigests = append(r.attempts.missedDigests, digest)

@@ -370,7 +370,7 @@ func (r *tieRun) restartRun(repeats tieRepeats) (location, error) {
 }
 
 func (p *keyedProof) restartTies() error {
-	if p.tieCount == 0 {
+	if p.tieCount == 0 || p.misplacedCount > 0 { // Replies that contradict the segments are refused instead.
 		return nil
 	}
 	err := p.addRepeats(tieRepeats{marksTies: true})

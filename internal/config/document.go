@@ -145,7 +145,8 @@ func parseDocument(file string, data []byte) (element, error) {
 	if err := decoder.Decode(&nextDocument); !errors.Is(err, io.EOF) && (err != nil || nextDocument.Content[0].Tag != nullTag) {
 		return root, root.withNode(&nextDocument).errorf("unexpected text after the first YAML document")
 	}
-	x := expander{bareTagLocations: findBareTags(string(markedText))}
+	lines := splitLines(string(markedText))
+	x := expander{lines: lines, bareTagLocations: findBareTags(lines)}
 	expanded, err := x.expandNode(root.withNode(document.Content[0]), 0)
 	return root.withNode(expanded), err
 }
@@ -153,6 +154,7 @@ func parseDocument(file string, data []byte) (element, error) {
 // expander copies a YAML tree into one without aliases, merge keys, duplicate keys or references.
 type expander struct {
 	nodeCount        int
+	lines            [][]rune
 	bareTagLocations map[textLocation]bool
 }
 
@@ -161,11 +163,18 @@ type textLocation struct{ line, column int }
 
 var lineBreakPattern = regexp.MustCompile(`\r\n|[\r\n\x{85}\x{2028}\x{2029}]`)
 
+// splitLines returns the characters of each line, and a space after them.
+func splitLines(text string) (lines [][]rune) {
+	for _, line := range lineBreakPattern.Split(text, -1) {
+		lines = append(lines, []rune(line+" "))
+	}
+	return lines
+}
+
 // findBareTags locates each ! that precedes white space. The parser drops that tag, but its node starts there.
-func findBareTags(text string) map[textLocation]bool {
+func findBareTags(lines [][]rune) map[textLocation]bool {
 	locations := map[textLocation]bool{}
-	for lineIndex, line := range lineBreakPattern.Split(text, -1) {
-		characters := []rune(line + " ")
+	for lineIndex, characters := range lines {
 		for index, character := range characters {
 			if character == '!' && strings.ContainsRune(" \t", characters[index+1]) {
 				locations[textLocation{lineIndex + 1, index + 1}] = true
@@ -209,6 +218,9 @@ func (x *expander) expandMapping(e element, depth int) ([]*yaml.Node, error) {
 	lineByKey := map[string]int{}
 	for index := 0; index < len(e.Content); index += 2 {
 		key := e.withNode(e.Content[index])
+		if err := x.checkFlowEntry(e, index); err != nil {
+			return nil, err
+		}
 		if key.Kind != yaml.ScalarNode || hasReference(key.Value) {
 			return nil, key.errorf("a key must be plain text; ${NAME} is expanded only in values")
 		}

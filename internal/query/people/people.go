@@ -58,13 +58,20 @@ func Load(path string) (*Directory, error) {
 
 // Parse parses a YAML list of people.
 func Parse(content []byte) (*Directory, error) {
-	list, err := decodeList(content)
+	if len(content) > maxFileBytes {
+		return nil, fmt.Errorf("the file exceeds %d bytes", maxFileBytes)
+	}
+	lines, err := linefile.SplitLines(content)
+	if err != nil {
+		return nil, err
+	}
+	list, err := decodeList(lines)
 	if err != nil {
 		return nil, err
 	}
 	directory := new(Directory)
 	for _, node := range list {
-		person, err := decodePerson(node)
+		person, err := decodePerson(node, lines)
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", node.Line, err)
 		}
@@ -80,14 +87,7 @@ func Parse(content []byte) (*Directory, error) {
 	return directory, nil
 }
 
-func decodeList(content []byte) ([]*yaml.Node, error) {
-	if len(content) > maxFileBytes {
-		return nil, fmt.Errorf("the file exceeds %d bytes", maxFileBytes)
-	}
-	lines, err := linefile.SplitLines(content)
-	if err != nil {
-		return nil, err
-	}
+func decodeList(lines []string) ([]*yaml.Node, error) {
 	var list []*yaml.Node
 	for decoder := yaml.NewDecoder(strings.NewReader(strings.Join(lines, "\n"))); ; {
 		var document yaml.Node
@@ -105,7 +105,7 @@ func decodeList(content []byte) ([]*yaml.Node, error) {
 	}
 }
 
-func decodePerson(node *yaml.Node) (person api.Person, err error) {
+func decodePerson(node *yaml.Node, lines []string) (person api.Person, err error) {
 	if node.Kind != yaml.MappingNode {
 		return person, errors.New("expected {name: NAME, identifiers: [IDENTIFIER, ...]}")
 	}
@@ -114,7 +114,7 @@ func decodePerson(node *yaml.Node) (person api.Person, err error) {
 		case key == "name" && person.Name == "":
 			person.Name, err = decodeText(value)
 		case key == "identifiers" && person.Identifiers == nil:
-			person.Identifiers, err = decodeIdentifiers(value)
+			person.Identifiers, err = decodeIdentifiers(value, lines)
 		default:
 			err = errors.New("the key is repeated, or is neither name nor identifiers")
 		}
@@ -128,20 +128,47 @@ func decodePerson(node *yaml.Node) (person api.Person, err error) {
 	return person, nil
 }
 
-func decodeIdentifiers(node *yaml.Node) (identifiers []string, _ error) {
-	if node.Kind != yaml.SequenceNode || len(node.Content) == 0 || len(node.Content) > maxIdentifierCount {
+func decodeIdentifiers(node *yaml.Node, lines []string) (identifiers []string, _ error) {
+	for index, element := range node.Content {
+		added, err := decodeElement(cmp.Or(element.Alias, element), lines)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", element.Line, err)
+		}
+		if index > 0 && node.Style == yaml.FlowStyle && isSplitName(node.Content[index-1], element) {
+			added = append(added, node.Content[index-1].Value+", "+element.Value)
+		}
+		for _, identifier := range added {
+			if len(identifiers) <= maxIdentifierCount && !slices.Contains(identifiers, identifier) {
+				identifiers = append(identifiers, identifier)
+			}
+		}
+	}
+	if node.Kind != yaml.SequenceNode || len(identifiers) == 0 || len(identifiers) > maxIdentifierCount {
 		return nil, fmt.Errorf("expected a list of 1 to %d values", maxIdentifierCount)
 	}
-	for _, element := range node.Content {
-		identifier, err := decodeText(element)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.Contains(identifiers, identifier) {
-			identifiers = append(identifiers, identifier)
-		}
-	}
 	return identifiers, nil
+}
+
+// isSplitName reports whether two consecutive elements between square brackets may be one name, as in [Weiss, Dana].
+func isSplitName(first, second *yaml.Node) bool {
+	return first.Style|second.Style == 0 && first.Line == second.Line && surnameFirstPattern.MatchString(first.Value+", "+second.Value) &&
+		!slices.Contains(strings.Fields(second.Value), first.Value)
+}
+
+// decodeElement returns the identifiers in one element of a list. YAML joins the lines of a value without quotes by spaces.
+func decodeElement(node *yaml.Node, lines []string) ([]string, error) {
+	errInvalidText := fmt.Errorf("expected one line of 1 to %d bytes", maxIdentifierBytes)
+	isControl := func(character rune) bool { return unicode.IsControl(character) && character != '\t' }
+	if node.Kind != yaml.ScalarNode || strings.TrimSpace(node.Value) == "" || strings.ContainsFunc(strings.TrimSpace(node.Value), isControl) {
+		return nil, errInvalidText
+	}
+	isQuoted := node.Style&^yaml.TaggedStyle != 0
+	isFolded := !isQuoted && strings.Contains(node.Value, " ") && node.Line <= len(lines) && !strings.Contains(lines[node.Line-1], node.Value)
+	identifiers, err := splitIdentifiers(strings.ReplaceAll(node.Value, "\t", ";"), isQuoted, isFolded)
+	if slices.ContainsFunc(identifiers, func(identifier string) bool { return len(identifier) > maxIdentifierBytes }) {
+		return nil, errInvalidText
+	}
+	return identifiers, err
 }
 
 // decodeText returns a scalar as it is written, so that the identifier 0417 keeps its zero.

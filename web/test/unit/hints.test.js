@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Highlighter } from "../../static/assets/model/highlight.js";
-import { findPersonHint } from "../../static/assets/model/person-hint.js";
+import { findListedPersonHint, findPersonHint } from "../../static/assets/model/person-hint.js";
 import { describeUnreadRows } from "../../static/assets/model/unread-rows.js";
 
 const FIELDS = { custodian: { type: "keyword", pushdown: "exact" }, text: { type: "text", pushdown: "exact" } };
@@ -22,6 +22,34 @@ test("a term that names a person on screen is offered as a filter", () => {
   ]) {
     assert.equal(findPersonHint(query ?? "", [{ text: text ?? "" }], rows, SOURCES)?.query, expected);
   }
+});
+
+test("a hint replaces a whole name, and changes no other part of the query", () => {
+  const person = { name: "Dana Meyer", identifiers: ["dana.meyer@north.example", "dmeyer"] };
+  const people = { listPeople: () => [person] };
+  const replacement = 'person:"Dana Meyer"';
+  for (const [query, texts, expected] of /** @type {[string, string[], string | undefined][]} */ ([
+    ["Dana Meyer", ["Dana", "Meyer"], replacement],
+    ["zebra meyer, dana -horse", ["zebra", "meyer,", "dana"], `zebra ${replacement} -horse`],
+    ['(zebra OR "Dana Meyer")', ["zebra", "Dana Meyer"], `(zebra OR ${replacement})`],
+    ["subject:(zebra Dana) AND Dana", ["Dana"], `subject:(zebra Dana) AND ${replacement}`],
+    ["NOT Dana OR Dana", ["Dana"], `NOT Dana OR ${replacement}`],
+    ["Dana Lee", ["Dana", "Lee"], undefined],
+    ["Bob Meyer", ["Bob", "Meyer"], undefined],
+    ["bob@south.example, dana.meyer@north.example", ["bob@south.example", "dana.meyer@north.example"], undefined],
+    ["zebra NEAR(5) Dana", ["zebra", "Dana"], undefined],
+    ["(Dana OR horse) W/5 zebra", ["Dana", "horse", "zebra"], undefined],
+  ])) {
+    const terms = texts.map((text) => ({ text }));
+    assert.equal(findListedPersonHint(query, terms, people)?.query, expected, query);
+  }
+  const rows = [{ source: "mail", id: "1", fields: { custodian: "dana.meyer" } }];
+  const findQuery = (/** @type {string} */ query) => {
+    const terms = query.split(" ").map((text) => ({ text }));
+    return findPersonHint(query, terms, rows, SOURCES)?.query;
+  };
+  assert.equal(findQuery("dana meyer zebra"), "custodian:dana.meyer zebra");
+  assert.equal(findQuery("Dana Lee"), undefined);
 });
 
 test("a match is marked through tags and escapes", () => {

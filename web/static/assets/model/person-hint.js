@@ -1,12 +1,16 @@
 // A word without a field is not searched in the fields that say whose row it is. Users who type a name expect that it is.
 
-import { hasOpenQuote, quoteValue, removeDefinitions } from "./query-text.js";
+import { hasOpenQuote, quoteValue, removeDefinitions, removeQuotedText } from "./query-text.js";
 import { foldText } from "./words.js";
 
 const OWNER_FIELDS = ["custodian", "owner", "author", "assignee", "reporter", "user"];
 /** Every render compares this many terms with the rows. */
 const MAX_TERM_COUNT = 8;
 const SENDER_FIELDS = ["from", "sender"];
+const PROXIMITY = String.raw`(?:\w*\/\d+|(?:O?NEAR|ADJ|AROUND)\(?(?:n=)?\d+\)?)`;
+const PROXIMITY_AFTER = new RegExp(String.raw`^\s*${PROXIMITY}`, "i");
+/** Accepts a text that ends with what applies to the next operand. */
+const SCOPE_BEFORE = new RegExp(String.raw`(?:(?:[:=<>]|\bNOT|${PROXIMITY})\s*|[-‐‑–—−~])$`, "i");
 
 /**
  * @typedef {{name: string, field: string, query: string}} PersonHint query has field:name in place of the name.
@@ -22,20 +26,60 @@ function isPersonValue(value, name) {
   return folded.startsWith(expected) && /^(?:$|[.@])/.test(folded.slice(expected.length));
 }
 
+/** @param {string} text */
+function escapeRegExp(text) {
+  return text.replace(/[^\p{L}\p{N}\s]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+}
+
 /**
- * Returns query with replacement for the first occurrence of name as a whole term without a field, if there is one.
+ * Reports whether the end of before lies in parentheses that a field name, a negation or a proximity applies to.
+ * @param {string} before
+ * @param {string} after
+ */
+function isInScopedGroup(before, after) {
+  const [head, tail] = [before, after].map((text) => {
+    let rest = removeQuotedText(text);
+    for (let previous = ""; rest !== previous;) [previous, rest] = [rest, rest.replace(/\([^()]*\)/g, "0")];
+    return rest;
+  });
+  return (
+    head.split("(").some((part, index, parts) => index < parts.length - 1 && SCOPE_BEFORE.test(part)) ||
+    tail.split(")").some((part, index) => index > 0 && PROXIMITY_AFTER.test(part))
+  );
+}
+
+/**
+ * Returns query with replacement for the first occurrence of name as a whole term without a field, together with the words of
+ * fullName beside it. It returns undefined if the rest of the query would then mean something else.
  * @param {string} query
  * @param {string} name
  * @param {string} replacement
+ * @param {string[]} fullName The words that may stand beside name for the same person.
  */
-function replaceTerm(query, name, replacement) {
-  const literal = name.replace(/[^\p{L}\p{N}\s]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
-  const term = new RegExp(String.raw`(?<=^\(*|\s\(*)(?:${literal}|["“„]${literal}["”“])(?=$|[\s)])`, "giu");
-  const match = [...query.matchAll(term)].find(({ index }) => !hasOpenQuote(query.slice(0, index)));
-  if (!match) return undefined;
-  const [before, after] = [query.slice(0, match.index), query.slice(match.index + match[0].length)];
-  // An operand of NEAR cannot be a keyword.
-  return /\/\d+\s*$/.test(before) || /^\s*\w+\/\d/.test(after) ? undefined : before + replacement + after;
+function replaceTerm(query, name, replacement, fullName) {
+  const literal = escapeRegExp(name);
+  const word = `(?:${[name, ...fullName].map(escapeRegExp).join("|")})`;
+  const words = String.raw`(?:${word},? +)*${literal}(?:,? +${word})*`;
+  const term = new RegExp(String.raw`(?<=^\(*|\s\(*)(?:${words}|["“„]${literal}["”“])(?=$|[\s)])`, "giu");
+  for (const { index, 0: text } of query.matchAll(term)) {
+    const [before, after] = [query.slice(0, index), query.slice(index + text.length)];
+    if (hasOpenQuote(before) || SCOPE_BEFORE.test(before) || isInScopedGroup(before, after)) continue;
+    // A field ends a list, and cannot be an operand of NEAR.
+    if (/[,;|]\s*$/.test(before) || /^\s*[,;|]/.test(after) || PROXIMITY_AFTER.test(after)) continue;
+    // Dana in "Dana Lee" is another person, and in "Dana <ADDRESS>" no term.
+    const neighbors = [/(?:^|[\s(])(\p{L}+) +$/u.exec(before), /^ +(\p{L}+|<)(?![\p{L}:@])/u.exec(after)];
+    const hasOtherName = neighbors.some((match) => /^(?:\p{Lu}\p{Ll}|<)/u.test(match?.[1] ?? ""));
+    if (!hasOtherName || /[\s"“„]/.test(text)) return before + replacement + after;
+  }
+  return undefined;
+}
+
+/** @param {string} text */
+function splitName(text) {
+  return text
+    .split("@", 1)[0]
+    .split(/[\s.,_]+/)
+    .filter(Boolean);
 }
 
 /**
@@ -50,7 +94,7 @@ function findPersonFilter(name, rows, fieldNames) {
   const field = fieldNames.find(findValue);
   const value = field && String(findValue(field));
   if (field && value && (foldText(value) === foldText(name) || /\s/.test(name))) {
-    return { field, value: /^[\p{L}\p{N}.@_-]+$/u.test(value) ? value : JSON.stringify(value) };
+    return { field, value: quoteValue(value) };
   }
   const isPerson = /^[\p{L}\p{N}._-]+$/u.test(name) && (field || SENDER_FIELDS.some(findValue));
   return isPerson ? { field: field ?? fieldNames[0], value: `${name}*` } : undefined;
@@ -67,9 +111,11 @@ function findPersonFilter(name, rows, fieldNames) {
 export function findPersonHint(query, terms, rows, sources) {
   const fieldNames = OWNER_FIELDS.filter((name) => sources.some(({ fields }) => fields[name]?.type === "keyword"));
   if (fieldNames.length === 0 || terms.some(({ field }) => field && fieldNames.includes(field))) return undefined;
-  for (const name of listBareTerms(terms).filter((text) => !text.includes("@"))) {
+  const names = listBareTerms(terms).filter((text) => !text.includes("@"));
+  // Two consecutive words may be one name, of which the first alone would leave the second as a required word.
+  for (const name of [...names.slice(1).map((text, index) => `${names[index]} ${text}`), ...names]) {
     const filter = findPersonFilter(name, rows, fieldNames);
-    const replaced = filter && replaceTerm(query, name, `${filter.field}:${filter.value}`);
+    const replaced = filter && replaceTerm(query, name, `${filter.field}:${filter.value}`, []);
     if (replaced) return { name, field: filter.field, query: replaced };
   }
   return undefined;
@@ -95,7 +141,9 @@ export function findListedPersonHint(query, terms, people) {
       .find(({ name, identifiers }) =>
         [name, ...name.split(/[\s.]+/), ...identifiers].some((value) => foldText(value) === foldText(term)),
       );
-    const replaced = person && replaceTerm(removeDefinitions(query), term, `person:${quoteValue(person.name)}`);
+    if (!person) continue;
+    const fullName = [person.name, ...person.identifiers].flatMap(splitName);
+    const replaced = replaceTerm(removeDefinitions(query), term, `person:${quoteValue(person.name)}`, fullName);
     if (replaced)
       return { text: `“${term}” was searched as text, and not as the person ${person.name}.`, query: replaced };
   }

@@ -26,6 +26,11 @@ export function hasOpenQuote(text) {
   return QUOTE.test(text.replace(QUOTED_TEXT, ""));
 }
 
+/** @param {string} text */
+export function removeQuotedText(text) {
+  return text.replace(QUOTED_TEXT, "");
+}
+
 /**
  * Replaces each tab within quotes, and the spaces around it, by one space. The query box holds a pasted line break as a tab,
  * which a keyword field would compare literally.

@@ -15,6 +15,8 @@ const maxListedPeople = 20
 type queryParser struct {
 	schemas   []query.Schema
 	directory query.Directory
+	// isMarkedTerm is the result of findMarkedTerms for the terms of a report.
+	isMarkedTerm map[string]bool
 }
 
 func (e *Engine) newQueryParser(caller Caller, inputs []plan.Input) *queryParser {
@@ -57,6 +59,7 @@ func (w *openedWalk) parseQuery(text string, inputs []plan.Input) (*query.Query,
 	if w.termReport == nil {
 		return parsed, nil
 	}
+	parser.isMarkedTerm = findMarkedTerms(w.termReport.listTypedTerms())
 	if err := w.termReport.parseTerms(parser); err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ type rewrittenText struct {
 	lists []rewrittenList
 	// namedText is text in Grammar5, with the display names that may start with a search term.
 	namedText string
+	// previous is set if the text that was rewritten is itself the result of a rewrite.
+	previous *rewrittenText
 }
 
 // rewrittenList locates a list in the rewritten text. Each value counts code points.
@@ -49,6 +51,9 @@ func (r *rewrittenText) relocateError(err error) error {
 			queryError.Position = min(queryError.Position, list.start+1)
 		}
 	}
+	if r.previous != nil {
+		return r.previous.relocateError(queryError)
+	}
 	return queryError
 }
 
@@ -60,10 +65,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 		return rewrittenText{text: text, namedText: text}, nil
 	}
 	tokens := splitListTokens(text)
-	classes := make([]byte, len(tokens))
-	for index, token := range tokens {
-		classes[index] = token.class
-	}
+	classes := listClasses(tokens)
 	var builder, namedBuilder strings.Builder
 	var lists []rewrittenList
 	var copiedOffset, builtLength int
@@ -81,7 +83,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 				"%q is either a search term or the start of a display name; write AND after a term, or write participants:(...) around the addresses", list[0].value)
 		}
 		start, end := findListStart(before, list[0]), list[len(list)-1].end
-		values := strings.Join(listValues(text, list, entries), ", ")
+		values := strings.Join(listValues(text, list, entries, keepsBrackets(before, classes[:bounds[0]])), ", ")
 		if after := (lexer{text, end}); !isDelimiter(after.peekCharacter()) {
 			values += " "
 		}
@@ -144,7 +146,8 @@ func isNameAmbiguous(before, entry []listToken) bool {
 		if slices.Contains(splitWords(localPart), nameWords[0]) {
 			return false
 		}
-		if !isAnyClass(previous.class, "FO") && precedesFullName(entry) {
+		followsMinus := previous.class == classOther && previous.end == first.start && first.class == classCapitalized && entry[1].class != ','
+		if followsMinus || !isAnyClass(previous.class, "FO") && precedesFullName(entry) {
 			return true
 		}
 	}
@@ -165,14 +168,28 @@ func splitWords(text string) []string {
 	return strings.FieldsFunc(strings.ToLower(text), func(character rune) bool { return !IsWordCharacter(character) })
 }
 
+// keepsBrackets reports whether the list after before is the value of a field that names no people. Such a field may store a Message-ID
+// with its angle brackets, and a quoted value matches with and without them.
+func keepsBrackets(before []listToken, classes []byte) bool {
+	index := bytes.LastIndexByte(classes, classSelector)
+	if index < 0 || isListedField(before[index].value) && !strings.EqualFold(before[index].value, IDField) {
+		return false
+	}
+	between := classes[index+1:]
+	return len(bytes.Trim(between, "n")) == 0 || bytes.Count(between, []byte("(")) > bytes.Count(between, []byte(")")) && between[0] == '('
+}
+
 // listValues returns the addresses before the names, because a list without a field name must start with an address.
-func listValues(text string, list []listToken, entries [][]int) []string {
+func listValues(text string, list []listToken, entries [][]int, keepsBrackets bool) []string {
 	var addresses, names []string
 	for _, bounds := range entries {
 		first, last := list[bounds[0]], list[bounds[1]-1]
-		if last.class == classCapitalized {
+		switch {
+		case last.class == classCapitalized:
 			names = append(names, QuoteValue(text[first.start:last.end]))
-		} else {
+		case keepsBrackets && first == last && text[first.start] == '<':
+			addresses = append(addresses, QuoteValue("<"+last.value+">"))
+		default:
 			addresses = append(addresses, strings.TrimSuffix(last.value, "."))
 		}
 	}

@@ -30,11 +30,11 @@ const (
 	lineBreaksAndTab     = "\n\r\t\v\f\u0085\u2028\u2029"
 	bullets              = "•·▪◦‣●"
 	fullWidthSeparators  = "，；、"
-	addressSyntax        = `[\pL\pN_*+][\pL\pM\pN_*?.'’+=&/#$%-]*@[\pL\pM\pN_*?.-]+`
+	addressSyntax        = `[\pL\pN_*+][\pL\pM\pN_*?.'’+=&/#$%` + typographicDashes + `-]*@[\pL\pM\pN_*?.` + typographicDashes + `-]+`
 )
 
 var (
-	addressPattern      = regexp.MustCompile(`^(?:` + addressSyntax + `|@[\pL\pM\pN-]+\.[\pL\pM\pN.-]+)$`)
+	addressPattern      = regexp.MustCompile(`^(?:` + addressSyntax + `|@[\pL\pM\pN` + typographicDashes + `-]+\.[\pL\pM\pN.` + typographicDashes + `-]+)$`)
 	angleAddressPattern = regexp.MustCompile(`^[<\[] ?(?i:mailto:|smtp:)?(` + addressSyntax + `) ?[>\]]`)
 	fieldPrefixPattern  = regexp.MustCompile(`^[~` + minusSigns[1:] + `-]*([\pL_][\pL\pN_.-]*):`)
 	// equalityPrefixPattern captures a selector with =, and its field, before what may start a pasted list.
@@ -51,6 +51,14 @@ type listToken struct {
 
 // isQuerySyntax is true for a token that is neither a selector nor a part of a name.
 func (t listToken) isQuerySyntax() bool { return isAnyClass(t.class, "XOC") }
+
+func listClasses(tokens []listToken) []byte {
+	classes := make([]byte, len(tokens))
+	for index, token := range tokens {
+		classes[index] = token.class
+	}
+	return classes
+}
 
 // splitListTokens stops at an unclosed quote, which the parser reports.
 func splitListTokens(text string) (tokens []listToken) {
@@ -121,12 +129,31 @@ func (p *parser) readListToken() (class byte, value string, err error) {
 		p.offset += len(match[1])
 		return classSelector, match[2], nil
 	}
+	if p.acceptListSign() {
+		return classOther, string(first), nil
+	}
 	p.offset += len(word)
 	value = strings.Trim(word, singleQuotes)
 	if address := strings.TrimLeft(strings.TrimFunc(value, fold.IsInvisible), bullets); address != value && addressPattern.MatchString(address) {
 		return classAddress, address, nil
 	}
 	return classifyWord(value), value, nil
+}
+
+// acceptListSign consumes a minus or a ~ before what may start a list of addresses, so that it applies to the whole list.
+func (p *parser) acceptListSign() bool {
+	const signs = minusSigns + "~"
+	first := p.peekCharacter()
+	after := parser{lexer: lexer{p.text, p.offset + utf8.RuneLen(first)}}
+	if next := after.peekCharacter(); !strings.ContainsRune(signs, first) || strings.ContainsRune(signs, next) || isSpace(next) {
+		return false
+	}
+	start := after.offset
+	if class, _, err := after.readListToken(); err != nil || !isAnyClass(class, "AMQU") {
+		return false
+	}
+	p.offset = start
+	return true
 }
 
 func classifyWord(word string) byte {

@@ -55,13 +55,11 @@ func (q *Query) checkTerm(term *term, schemas []Schema) error {
 	if fault != "" {
 		return newError(q.text, term.valueOffset, "%s", fault)
 	}
-	if hint, ok := foreignFields[strings.ToLower(term.field)]; ok {
-		return newError(q.text, term.fieldOffset, "unknown field %q (write %s)", term.field, hint)
-	}
 	if equivalent := suggestPeopleField(term.field, schemas); equivalent != "" {
 		return newError(q.text, term.fieldOffset, "unknown field %q (did you mean %q?)", term.field, equivalent)
 	}
-	hint := cmp.Or(suggestEquivalentField(term.field, schemas), suggestField(term.field, append(slices.Clip(schemas), builtinFields, grammar6Fields)))
+	hint := cmp.Or(suggestComparison(term), suggestEquivalentField(term.field, schemas),
+		suggestField(term.field, append(slices.Clip(schemas), builtinFields, grammar6Fields)))
 	return newError(q.text, term.fieldOffset, "unknown field %q%s", term.field, hint)
 }
 

@@ -23,14 +23,6 @@ var foreignKeywords = map[string]string{
 	"ANDNOT": "write a NOT b", "BUTNOT": "write a NOT b", "BUT": "write a NOT b", "EXCEPT": "write a NOT b",
 }
 
-// foreignFields does so for the names that other query languages have in place of a comparison or a field.
-var foreignFields = map[string]string{
-	"before": "time<2024-03-01", "older": "time<2024-03-01", "until": "time<=2024-03-01",
-	"after": "time>2024-03-01", "newer": "time>2024-03-01", "since": "time>=2024-03-01",
-	"date": "time:2024-03-01", "sent": "time:2024-03-01", "received": "time:2024-03-01",
-	"near": "a NEAR/5 b",
-}
-
 // foreignForms lists the unquoted words that hold an operator of another query language.
 var foreignForms = []struct {
 	pattern *regexp.Regexp

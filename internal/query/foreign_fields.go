@@ -27,14 +27,58 @@ var equivalentsByForeignField = buildFieldEquivalents([][3]string{
 	{"emailto deliveredto", "to recipients", "write participants:value"},
 	{"people parties with", "", "write participants:value"},
 	{"rfc822msgid internetmessageid msgid messageid", "message_id", ""},
-	{"larger smaller filesize", "size", ""},
-	{"olderthan", "", "write time<2024-03-01"},
-	{"newerthan", "", "write time>2024-03-01"},
-	{"created modified lastmodifiedtime datesent datereceived sentdate receiveddate timestamp", "", "write time:2024-03-01"},
+	{"filesize", "size", ""},
+	{"near", "", "write a NEAR/5 b"},
 	{"kind itemclass", "", "write source:NAME for the rows of a source"},
 	{"conversationid threadid", "thread", ""},
 	{"exists", "", "write field:* for the rows with any value"},
 })
+
+// foreignComparison is the field and the operator that the field name of another product stands for.
+type foreignComparison struct {
+	field string
+	// operator replaces the : of the term.
+	operator Operator
+}
+
+// comparisonsByForeignField is keyed by the result of normalizeFieldName. The after: of Gmail includes its day.
+var comparisonsByForeignField = buildForeignComparisons(map[foreignComparison]string{
+	{"time", OpEqual}: "date sent received created modified lastmodifiedtime datesent datereceived sentdate receiveddate timestamp",
+	{"time", OpLess}:  "before older olderthan", {"time", OpLessOrEqual}: "until", {"time", OpGreaterOrEqual}: "after since newer newerthan",
+	{"size", OpGreater}: "larger", {"size", OpLess}: "smaller",
+})
+
+func buildForeignComparisons(namesByComparison map[foreignComparison]string) map[string]foreignComparison {
+	comparisonsByName := map[string]foreignComparison{}
+	for comparison, names := range namesByComparison {
+		for name := range strings.FieldsSeq(names) {
+			comparisonsByName[name] = comparison
+		}
+	}
+	return comparisonsByName
+}
+
+// suggestComparison returns a clause with what to write for parsed, or "". It keeps the operator of parsed, and its value if that is valid.
+func suggestComparison(parsed *term) string {
+	comparison, isKnown := comparisonsByForeignField[normalizeFieldName(parsed.field)]
+	if !isKnown {
+		return ""
+	}
+	if parsed.operator != OpEqual {
+		comparison.operator = parsed.operator
+	}
+	value, isValid := "2024-03-01", parsed.start != nil
+	if comparison.field == "size" {
+		value, isValid = "1000000", parsed.number != ""
+	}
+	if isValid {
+		return " (write " + comparison.field + operatorSymbols[comparison.operator] + parsed.text + ")"
+	}
+	if strings.Contains(parsed.text, "..") {
+		return fmt.Sprintf(" (write a range as two comparisons, %s>=low %[1]s<=high)", comparison.field)
+	}
+	return " (write " + comparison.field + operatorSymbols[comparison.operator] + value + " with your own value in this form)"
+}
 
 // buildFieldEquivalents takes the foreign names, the equivalent names and the hint of each entry.
 func buildFieldEquivalents(entries [][3]string) map[string]fieldEquivalents {

@@ -82,7 +82,9 @@ var (
 	wordOperatorPattern = regexp.MustCompile(`^([NW]\d{1,2}|NEXT|MINUS|ACCUM|UND|ODER|NICHT|OU|SAUF|ＯＲ|ＡＮＤ|ＮＯＴ)$`)
 	// quotedOperatorPattern finds the operators that dtSearch and Westlaw also apply between quotes.
 	quotedOperatorPattern = regexp.MustCompile(`\S\s+(OR|AND|NOT|(?i:w|pre|near)/\d+|\*)\s+\S|(\pL{2,}~|\pL{2,}%\pL*)(?:\s|$)`)
-	phonicPattern         = regexp.MustCompile(`^#\pL+$`)
+	// joinedAddressesPattern accepts two addresses that no list separator divides.
+	joinedAddressesPattern = regexp.MustCompile(`^[^@*]+@[\pL\pN-]+\.[^@*]+@[\pL\pN-]+\.\pL`)
+	phonicPattern          = regexp.MustCompile(`^#\pL+$`)
 )
 
 // maxConstructBytes bounds the text that a pattern reads for each term.
@@ -134,6 +136,8 @@ func (p *parser) checkForeignValue(parsed *term, isQuoted bool) error {
 			return p.fail(parsed.valueOffset, message)
 		}
 		parsed.ambiguousType, parsed.ambiguity = Text, message
+	case !isQuoted && (parsed.field == "" || isListedField(parsed.field)) && joinedAddressesPattern.MatchString(parsed.typed):
+		return p.fail(parsed.valueOffset, "%.80q has several addresses without a separator; write a comma between them, or quote the term", parsed.typed)
 	case parsed.field != "" || isQuoted:
 	default:
 		parsed.mayBeFieldName = fieldOperatorPattern.MatchString(rest[:min(len(rest), maxConstructBytes)])
@@ -144,7 +148,11 @@ func (p *parser) checkForeignValue(parsed *term, isQuoted bool) error {
 // noteForeignText adds a note for a term that is an operator in another product, and may also be text. #smith is a phonic search in
 // dtSearch, and a hashtag elsewhere.
 func (p *parser) noteForeignText(current scope, read value) {
-	if operator := findTextOperator(read); operator != "" && (read.isQuoted || current.selector.field == "") {
+	operator := findTextOperator(read)
+	if operator == "" && p.grammar >= Grammar7 {
+		operator = p.findLooseOperator(read)
+	}
+	if operator != "" && (read.isQuoted || current.selector.field == "") {
 		p.notes = append(p.notes, operator+" is searched for as text; an operator needs its own spelling outside quotes, "+
 			`as in (a OR b), a NOT b, a NEAR/5 b or trans*`)
 	}
@@ -169,5 +177,6 @@ func findTextOperator(read value) string {
 // isFieldName reports whether one of schemas, or another product, has a field with this name.
 func isFieldName(name string, schemas []Schema) bool {
 	_, isForeign := equivalentsByForeignField[normalizeFieldName(name)]
-	return isForeign || slices.ContainsFunc(schemas, func(schema Schema) bool { return schema.resolveName(name) >= 0 })
+	_, isComparison := comparisonsByForeignField[normalizeFieldName(name)]
+	return isForeign || isComparison || slices.ContainsFunc(schemas, func(schema Schema) bool { return schema.resolveName(name) >= 0 })
 }

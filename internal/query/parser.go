@@ -80,7 +80,7 @@ func Parse(text string) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	rewritten, err := rewriteAddressLists(text)
+	rewritten, err := rewriteLists(text)
 	if err != nil {
 		return nil, err
 	}
@@ -173,18 +173,27 @@ func (p *parser) parseOr(current scope) (node, error) {
 
 func (p *parser) parseAnd(current scope) (node, error) {
 	var operands []node
-	for {
+	var conjuncts []conjunct
+	for hasOperator := false; ; {
+		start, firstTermIndex := p.offset, len(p.terms)
 		operand, err := p.parseUnary(current)
 		if err != nil {
 			return node{}, err
 		}
 		p.skipSpace()
-		if p.hasKeyword("AND") {
+		isLast := !p.hasOperand() && !p.hasKeyword("AND")
+		if p.grammar >= Grammar7 && (!isLast || operands != nil) {
+			conjuncts = append(conjuncts, conjunct{
+				node: operand, text: p.text[start:p.offset], offset: start, terms: p.terms[firstTermIndex:], followsOperator: hasOperator,
+			})
+		}
+		if isLast {
+			return joinNodes(KindAnd, operands, operand), p.checkConjuncts(conjuncts)
+		}
+		if hasOperator = p.hasKeyword("AND"); hasOperator {
 			if err := p.consumeOperator("AND"); err != nil {
 				return node{}, err
 			}
-		} else if !p.hasOperand() {
-			return joinNodes(KindAnd, operands, operand), nil
 		}
 		operands = append(operands, operand)
 	}
@@ -225,6 +234,7 @@ func (p *parser) parseUnary(current scope) (node, error) {
 		}
 		return p.parseNot(current, string(first))
 	case current.selector.field == "" && p.hasKeyword("*"):
+		p.noteDetachedWildcard()
 		p.offset++
 		return node{kind: KindTrue}, nil
 	case p.grammar == Grammar1:

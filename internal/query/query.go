@@ -79,7 +79,7 @@ func IsStoredAs(typedText, storedText string) bool {
 			return false
 		}
 	}
-	rewritten, _ := rewriteAddressLists(typedText)
+	rewritten, _ := rewriteLists(typedText)
 	return typedText == storedText || rewritten.text == storedText || rewritten.namedText == storedText
 }
 

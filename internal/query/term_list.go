@@ -16,7 +16,7 @@ func (q *Query) WithTerms(terms []*Query) *Query {
 	extended.notes = slices.Clone(q.notes)
 	for _, listed := range terms {
 		extended.hasBuiltinName = extended.hasBuiltinName || listed.hasBuiltinName
-		for _, note := range listed.notes {
+		for _, note := range listed.listTermNotes() {
 			extended.notes = appendDistinct(extended.notes, note)
 		}
 	}

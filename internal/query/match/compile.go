@@ -233,11 +233,12 @@ func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 
 func (c *compiler) compileKeywords(predicates []*query.Predicate) node {
 	compiled := &scalarNode{field: predicates[0].Field, test: newKeywordTest(predicates, &c.normalizer)}
-	if compiled.field == query.UnsearchablePartsField {
+	switch {
+	case compiled.field == query.UnsearchablePartsField:
 		compiled.test = ignoreMarks(compiled.test)
-	} else if predicates[0].Operator == query.OpLogin {
+	case predicates[0].Operator == query.OpLogin:
 		compiled.unknownCause, c.hasAddressCondition = causeSeveralReadings, true
-	} else if hasAddressCondition(predicates) {
+	case hasAddressCondition(predicates):
 		compiled.test, compiled.isAddressCondition = acceptUnreadableAddresses(compiled.test), true
 		c.hasAddressCondition = true
 	}

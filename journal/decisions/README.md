@@ -52,6 +52,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [page-cpu](page-cpu.md) | The CPU time and the memory of a page |
 | [packet-loss](packet-loss.md) | Stripes against packet loss and slow start |
 | [page-profile](page-profile.md) | The profile of a page |
+| [pasted-lists](pasted-lists.md) | White space in a pasted list |
 | [peer-comparison](peer-comparison.md) | fedsearch beside cross-cluster search, Trino and postgres_fdw |
 | [pinned-query](pinned-query.md) | A gateway binds the pinned query |
 | [positions](positions.md) | A position is a key |

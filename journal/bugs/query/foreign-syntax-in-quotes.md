@@ -1,0 +1,7 @@
+# Foreign syntax in quotes or with spaces was text
+
+- **Found by:** a test with inputs from public bug reports.
+- **How it showed:** `"wire transf!"` and `wire w/ 5 agent` counted 0 with no sign.
+- **Cause:** Both are also prose, so neither was refused.
+- **Fix:** They have a `query_reading` notice, which in a term report names the term.
+- **Test:** `TestTermsThatMayBeMisreadHaveANoteOnEveryPage`

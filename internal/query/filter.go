@@ -97,7 +97,7 @@ type Pattern struct {
 	// Text is set for PatternTerm. In it * stands for any characters and ? for one, in a text within one word.
 	// A backslash makes the next character literal.
 	Text string
-	// Operands holds two patterns for PatternNear and PatternBefore, and two or more for PatternOr and PatternSequence.
+	// Operands holds two patterns or, for PatternOr and PatternSequence, two or more.
 	Operands []Pattern
 	// Distance is the greatest number of words between the operands.
 	Distance int
@@ -115,6 +115,8 @@ const (
 	PatternBefore
 	// PatternSequence is a phrase of its operands.
 	PatternSequence
+	// PatternChain is a PatternBefore of which an operand has that kind too. All their operands must follow each other.
+	PatternChain
 )
 
 // NewFilter returns the filter that consists of predicate.

@@ -92,7 +92,7 @@ func (p Pattern) String() string {
 	switch p.Kind {
 	case PatternNear:
 		separator = fmt.Sprintf(" NEAR/%d ", p.Distance)
-	case PatternBefore, PatternSequence:
+	case PatternBefore, PatternSequence, PatternChain:
 		separator = fmt.Sprintf(" PRE/%d ", p.Distance)
 	}
 	operands := make([]string, len(p.Operands))

@@ -2,6 +2,7 @@ package query
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -105,9 +106,17 @@ func (p *parser) joinOperands(operator proximityOperator, offset, firstTermIndex
 		}
 		joined.proximity.Operands = append(joined.proximity.Operands, pattern)
 	}
+	if p.grammar >= Grammar7 && operator.kind == PatternBefore && slices.ContainsFunc(joined.proximity.Operands, Pattern.isOrdered) {
+		joined.proximity.Kind = PatternChain
+	}
 	joined.text = joined.proximity.String()
 	p.terms = append(p.terms[:firstTermIndex], joined)
 	return node{kind: KindPredicate, term: joined}, nil
+}
+
+// isOrdered reports whether p, or one of its alternatives, is a proximity that requires an order.
+func (p Pattern) isOrdered() bool {
+	return p.Kind == PatternBefore || p.Kind == PatternChain || p.Kind == PatternOr && slices.ContainsFunc(p.Operands, Pattern.isOrdered)
 }
 
 // convertOperand returns operand as a pattern, and gives joined its field and its terms.

@@ -79,7 +79,7 @@ func (p Pattern) isValid(depth int) bool {
 		return len(p.Operands) == 0
 	case PatternOr, PatternSequence:
 		return len(p.Operands) > 0
-	case PatternNear, PatternBefore:
+	case PatternNear, PatternBefore, PatternChain:
 		return len(p.Operands) == 2
 	default:
 		return false

@@ -26,6 +26,14 @@ func (p *textPattern) listLatticeSpans(graph *lattice) (spans []latticeSpan) {
 				spans = append(spans, latticeSpan{head.start, tail.end})
 			})
 		}
+	case query.PatternChain:
+		return chainSearch[latticeSpan]{
+			listSpans: func(link *textPattern) []latticeSpan { return link.listLatticeSpans(graph) },
+			selectNeighbors: func(candidates, partners []latticeSpan, distance int, isAfter bool) (selected []latticeSpan) {
+				graph.findNeighbors(candidates, partners, distance, isAfter, func(candidate, _ latticeSpan) { selected = append(selected, candidate) })
+				return selected
+			},
+		}.findSpans(p)
 	default:
 		left := p.operands[0].listLatticeSpans(graph)
 		if len(left) == 0 {

@@ -146,6 +146,13 @@ func (p *textPattern) appendSpans(spans []span, words []byte) []span {
 			matches = joinAdjacentSpans(matches, p.operands[index].appendSpans(nil, words))
 		}
 		spans = append(spans, matches...)
+	case query.PatternChain:
+		spans = append(spans, chainSearch[span]{
+			listSpans: func(link *textPattern) []span { return link.appendSpans(nil, words) },
+			selectNeighbors: func(candidates, partners []span, distance int, isAfter bool) []span {
+				return appendNearSpans(nil, candidates, partners, distance, !isAfter, isAfter)
+			},
+		}.findSpans(p)...)
 	default:
 		if left := p.operands[0].appendSpans(nil, words); len(left) > 0 {
 			right := p.operands[1].appendSpans(nil, words)

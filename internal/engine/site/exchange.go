@@ -102,16 +102,11 @@ func (x *exchange) execute(ctx context.Context, member *Member) (err error) {
 		x.request.Streams = append(x.request.Streams, open.reader.buildStream(filters.add(options.Definition, open.reader.member)))
 	}
 	x.sendTime = time.Now()
-	err = x.send(ctx, member.Client)
-	for replayCount := 0; replayCount < maxReplayCount && x.needsReplay(ctx, err); replayCount++ {
-		x.prepareReplay()
-		err = x.send(ctx, member.Client)
-	}
-	return err
+	return x.replayRequest(ctx, member.Client, x.send(ctx, member.Client, &x.request))
 }
 
-func (x *exchange) send(ctx context.Context, client Client) error {
-	if err := client.Execute(ctx, &x.request, x.acceptFrame); err != nil {
+func (x *exchange) send(ctx context.Context, client Client, request *Request) error {
+	if err := client.Execute(ctx, request, x.acceptFrame); err != nil {
 		return err
 	}
 	return &source.Error{Code: api.SourceInvalidResponse, Detail: "the gateway's reply ends before its stream", Transient: true}

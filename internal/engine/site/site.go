@@ -115,6 +115,8 @@ type Stream struct {
 	Start  iterator.Start
 	// Demand counts from Start. The gateway may end the stream earlier, by counts, and the node then asks for the remainder.
 	Demand iterator.Demand
+	// ReceivedBatchCount counts the batches that the node has from a reply that was cut. The gateway omits their matches.
+	ReceivedBatchCount int
 	// Locators, if not empty, replaces Start and Demand, as in source.PageRequest.
 	Locators []string
 	// CountMode, unless it is zero, asks for Frame.HitCount in place of rows.

@@ -69,6 +69,35 @@ func TestCutReplyChangesNoToken(t *testing.T) {
 	}
 }
 
+// Every reply is cut after two new batches, and only its new batches may have matches.
+func TestReplyThatIsCutAgainAndAgainChangesNoPage(t *testing.T) {
+	t.Parallel()
+	remote := startSite(t, 1, serveCorpus(t).merge(entrySettings{"max_page_size": 3}).formatYAML(t))
+	node := newEngine(t, remote.entries...)
+	request := api.SearchRequest{Query: "kickback", PageSize: new(30)}
+	expected := fetchPage(t, node, request)
+	var cutCount atomic.Int64
+	remote.intercept.Store(new(func(_ int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		body := peekBody(request)
+		asked, err := site.DecodeRequest(body)
+		assert.NoError(t, err)
+		receivedCount := asked.Streams[0].ReceivedBatchCount
+		var block site.BlockWriter
+		for index, frame := range readFrames(t, string(body), bytes.NewReader(serveSiteRequest(request.Context(), next, body))) {
+			if index == receivedCount+2 {
+				cutCount.Add(1)
+				break
+			}
+			assert.True(t, index >= receivedCount || len(frame.Batch.Matches) == 0)
+			block.AddFrame(frame)
+		}
+		writer.Header().Set("Content-Type", "application/vnd.fedsearch.site")
+		_, _ = writer.Write(block.TakeBlock(false))
+	}))
+	assert.Equal(t, string(expected.AppendJSON(nil)), string(fetchPage(t, node, request).AppendJSON(nil)))
+	assert.Greater(t, cutCount.Load(), int64(4))
+}
+
 func TestCutReplyOfASourceThatChangesLosesAndRepeatsNoRow(t *testing.T) {
 	t.Parallel()
 	const deletedCount = ticketsPerTime

@@ -214,6 +214,9 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	if batch.IsMatchlessRoundTrip() { // A round trip at the site is short, so several count as one toward the limits of a page.
 		frame.Batch.IsPipelined = s.matchlessCount%s.reply.maxScanRequests != 0
 	}
+	if s.replyCount < s.asked.ReceivedBatchCount {
+		frame.OmitMatches()
+	}
 	s.countBatch(batch)
 	if s.hasReachedLimit() || s.sent.CountMissingRows(&s.demand) == 0 && !s.mayExtend() {
 		frame.End, s.hasEnded = &site.StreamEnd{Work: s.work.GetTotals()}, true

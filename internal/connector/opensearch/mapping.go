@@ -128,6 +128,8 @@ type mapping struct {
 	// isUnchanged is the result of verifyUnchangedMappings. It is false in a result of getMapping.
 	isUnchanged     bool
 	mayHavePipeline bool
+	// pipelineFilters holds the request processors that every search runs.
+	pipelineFilters []object
 	unreadable      unreadableIndexes
 	// indexNames lists the readable indexes that had a mapping.
 	indexNames  []string
@@ -186,6 +188,11 @@ func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 			return nil, err
 		}
 		loaded, err := c.buildMapping(indexByName)
+		if err == nil {
+			if err = c.loadPipelineFilters(ctx, loaded, indexByName); err != nil {
+				loaded = nil
+			}
+		}
 		c.mapping.Store(loaded)
 		return loaded, err
 	})

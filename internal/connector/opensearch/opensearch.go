@@ -269,7 +269,7 @@ func (c *connector) countDocuments(ctx context.Context, m *mapping, clause objec
 	}
 	address, body := c.getSearchURL(m, "_count", indexParameters), object{"query": clause}
 	if m.mayHavePipeline { // _count has no way to disable it.
-		address, body = c.getSearchURL(m, "_search", searchParameters), m.disablePipeline(object{"query": clause, "size": 0, "track_total_hits": true})
+		address, body = c.getSearchURL(m, "_search", searchParameters), m.replacePipeline(object{"query": clause, "size": 0, "track_total_hits": true})
 	}
 	if err := c.fetchDocument(ctx, address, &reply, body); err != nil {
 		return 0, err

@@ -1,9 +1,19 @@
 package opensearch
 
-import "slices"
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/url"
+	"slices"
 
-// The default search pipeline of an index can remove hits from a reply, which then passes for the last one. A search that defines an
-// empty pipeline of its own does not run the default.
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// The default search pipeline of an index can remove hits from a reply, which then passes for the last one. A search that defines a
+// pipeline of its own does not run the default. That one keeps only the filters, with which the owner of an index hides documents.
 
 const (
 	// pipelineFilterPaths selects the settings that mayHavePipeline reads.
@@ -23,10 +33,69 @@ func (c *connector) mayHavePipeline(indexes []indexDescription) bool {
 	})
 }
 
-// disablePipeline changes and returns search, which is the body of a search.
-func (m *mapping) disablePipeline(search object) object {
-	if m.mayHavePipeline {
+// replacePipeline changes and returns search, which is the body of a search.
+func (m *mapping) replacePipeline(search object) object {
+	switch {
+	case m.pipelineFilters != nil:
+		search["search_pipeline"] = object{"request_processors": m.pipelineFilters}
+	case m.mayHavePipeline:
 		search["search_pipeline"] = object{}
 	}
 	return search
+}
+
+// loadPipelineFilters sets m.pipelineFilters. Each filter applies only to the indexes whose default pipeline has it.
+func (c *connector) loadPipelineFilters(ctx context.Context, m *mapping, indexByName map[string]indexDescription) error {
+	indexNamesByPipeline := map[string][]string{}
+	for _, name := range slices.Sorted(maps.Keys(indexByName)) {
+		if pipeline := indexByName[name].Settings.Index.Search.DefaultPipeline; pipeline != "" && pipeline != "_none" {
+			indexNamesByPipeline[pipeline] = append(indexNamesByPipeline[pipeline], name)
+		}
+	}
+	for _, pipeline := range slices.Sorted(maps.Keys(indexNamesByPipeline)) {
+		var definitionByName map[string]struct {
+			Processors []struct {
+				Filter *struct{ Query json.RawMessage } `json:"filter_query"`
+			} `json:"request_processors"`
+		}
+		err := c.fetchDocument(ctx, c.clusterURL.JoinPath("_search", "pipeline", url.PathEscape(pipeline)), &definitionByName)
+		if err != nil {
+			err = c.requireUnfilteredPipeline(ctx, m, pipeline, err)
+		}
+		if err != nil {
+			return err
+		}
+		otherIndexes := object{"bool": object{"must_not": object{"terms": object{"_index": indexNamesByPipeline[pipeline]}}}}
+		for _, processor := range definitionByName[pipeline].Processors {
+			if processor.Filter != nil {
+				clause := object{"bool": object{"should": []any{otherIndexes, processor.Filter.Query}}}
+				m.pipelineFilters = append(m.pipelineFilters, object{"filter_query": object{"query": clause}})
+			}
+		}
+	}
+	return nil
+}
+
+// requireUnfilteredPipeline fails if pipeline, whose definition could not be read because of readErr, hides a document.
+// A global aggregation counts the documents that the query has excluded too.
+func (c *connector) requireUnfilteredPipeline(ctx context.Context, m *mapping, pipeline string, readErr error) error {
+	var reply struct {
+		Hits         struct{ Total struct{ Value int64 } }
+		Aggregations struct {
+			All struct {
+				Count int64 `json:"doc_count"`
+			}
+		}
+	}
+	search := object{"query": object{"match_all": object{}}, "size": 0, "track_total_hits": true, "aggs": object{"all": object{"global": object{}}}}
+	err := c.fetchDocument(ctx, c.getSearchURL(m, "_search", searchParameters+"&search_pipeline="+url.QueryEscape(pipeline)), &reply, search)
+	switch failure, isFailure := errors.AsType[*source.Error](readErr); {
+	case err != nil || reply.Hits.Total.Value >= reply.Aggregations.All.Count:
+		return err
+	case isFailure:
+		return source.Errorf(api.SourceInvalidResponse, "the default search pipeline %q hides documents, and its filter cannot be read: %s; "+
+			"grant cluster:admin/search/pipeline/get", pipeline, failure.Detail)
+	default:
+		return readErr
+	}
 }

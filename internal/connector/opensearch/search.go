@@ -64,7 +64,7 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 	if after != nil {
 		body["search_after"] = append(searchAfter, m.formatID(after.ID))
 	}
-	return m.disablePipeline(body), nil
+	return m.replacePipeline(body), nil
 }
 
 func newUnsortableError(path string) *source.Error {

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
@@ -64,25 +68,48 @@ func (f fixture) testDateFormats(t *testing.T) {
 }
 
 func (f fixture) testDefaultPipeline(t *testing.T) {
-	f.Send(t, http.MethodPut, "/_search/pipeline/shortening", `{"response_processors": [{"truncate_hits": {"target_size": 2}}],
+	const shortening = `"response_processors": [{"truncate_hits": {"target_size": 2}}]`
+	f.Send(t, http.MethodPut, "/_search/pipeline/shortening", `{`+shortening+`}`)
+	f.Send(t, http.MethodPut, "/_search/pipeline/filtering", `{`+shortening+`,
 		"request_processors": [{"filter_query": {"query": {"range": {"id": {"gte": 3}}}}}]}`)
 	var documents []string
 	for id := range 10 {
 		documents = append(documents, fmt.Sprintf(`{"id": %d, "body": "zebra"}`, id))
 	}
 	f.createIndex(t, "piped", `"id": {"type": "long"}`, documents...)
-	subject := f.newSubject(t, "index: piped\nid_field: id\nfields: {body: {type: text}}")
-	earlier := subject.OpenConnector(t)
-	require.Len(t, conformance.SearchIDs(t, earlier, "zebra"), len(documents))
-	f.Send(t, http.MethodPut, "/piped/_settings", `{"index.search.default_pipeline": "shortening"}`)
-	for _, connector := range []source.Connector{earlier, subject.OpenConnector(t)} {
+	f.createIndex(t, "piped-not", `"id": {"type": "long"}`, `{"id": -1, "body": "zebra"}`)
+	checkRowCount := func(connector source.Connector, expected int) {
 		for _, text := range []string{"*", "zebra", "zebra"} {
-			assert.Len(t, conformance.SearchIDs(t, connector, text), len(documents), text)
+			assert.Len(t, conformance.SearchIDs(t, connector, text), expected, text)
 		}
 		count, err := connector.(source.Counter).CountRows(t.Context(), query.Filter{})
 		require.NoError(t, err)
-		assert.EqualValues(t, len(documents), count.Count)
+		assert.EqualValues(t, expected, count.Count)
 	}
+	const keys = "\nid_field: id\nfields: {body: {type: text}}"
+	subject := f.newSubject(t, "index: piped"+keys)
+	earlier := subject.OpenConnector(t)
+	checkRowCount(earlier, 10)
+	// This proxy refuses the definitions of pipelines, as a cluster does for a user who may only read indexes.
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.Address()})
+	restricted := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/_search/pipeline/") {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(restricted.Close)
+	unprivileged := conformance.NewSubject(t, Open, "name: test\ntype: opensearch\nindex: piped\nurl: "+restricted.URL+keys)
+
+	f.Send(t, http.MethodPut, "/piped/_settings", `{"index.search.default_pipeline": "shortening"}`)
+	for _, connector := range []source.Connector{earlier, subject.OpenConnector(t), unprivileged.OpenConnector(t)} {
+		checkRowCount(connector, 10)
+	}
+	f.Send(t, http.MethodPut, "/piped/_settings", `{"index.search.default_pipeline": "filtering"}`)
+	checkRowCount(subject.OpenConnector(t), 7)
+	checkRowCount(f.newSubject(t, "index: piped*"+keys).OpenConnector(t), 8)
+	conformance.RequireFailure(t, unprivileged.OpenConnector(t), source.PageRequest{}, api.SourceInvalidResponse, "cluster:admin/search/pipeline/get")
 }
 
 func (f fixture) testLateMultiFields(t *testing.T) {

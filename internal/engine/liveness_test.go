@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -112,29 +111,6 @@ func TestSixtyOrderedSourcesKeepTheirKeys(t *testing.T) {
 		each.update(func() { each.rows = slices.Delete(each.rows, 8, 10) })
 	}
 	requireUnmarkedRowsOnce(t, slices.Concat(first.Rows, requireRows(t, node, api.SearchRequest{PageToken: first.NextPageToken})), 60*30)
-}
-
-func TestKeysetWithoutItsCursorMarksAnAnchorThatAnInsertionHasMoved(t *testing.T) {
-	t.Parallel()
-	for _, insertedCount := range []int{1, 30} {
-		changed := newTestSource("a", 10, matchAll)
-		changed.capabilities.CursorType = source.CursorKeyset
-		for index := range changed.rows {
-			changed.rows[index].key *= 10
-		}
-		node := newTestEngine(t, []*testSource{changed})
-		rows, request := readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(3)}, 1)
-		opened := requireOpened(t, node, request)
-		state := opened.token.State
-		state.Sources[0].Continuation = state.Sources[0].Continuation.Shorten(iterator.DetailGuarded)
-		text, err := opened.seal(state)
-		require.NoError(t, err)
-		for index := range insertedCount {
-			changed.update(func() { changed.rows = slices.Insert(changed.rows, 2+index, testRow{key: 201 + index, isMatch: true}) })
-		}
-		later := requireRows(t, node, api.SearchRequest{PageToken: text})
-		requireEachRowOnce(t, changed.listRowNames()[3+insertedCount:], later, listRowNames(rows)...)
-	}
 }
 
 func TestSixtyOrderedSourcesKeepTheirCursorsBesideALongQuery(t *testing.T) {

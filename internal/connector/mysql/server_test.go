@@ -179,7 +179,21 @@ func (f fixture) testIDs(t *testing.T) {
 	}
 }
 
+// testSortKeysOfEqualTimes has pairs of stored values that are shown as one time. The lesser value has the greater ids.
+func (f fixture) testSortKeysOfEqualTimes(t *testing.T) {
+	for shift := range 3 {
+		table := "equal_times" + strconv.Itoa(shift)
+		f.Execute(t, fmt.Sprintf(`CREATE TABLE %s (id int PRIMARY KEY, body text, time datetime); INSERT INTO %[1]s
+			SELECT n, 'zebra', ELT(1 + (n + %d) DIV 7, '2024-02-31', '2024-02-30', '0001-01-01', '0000-00-00') FROM numbers WHERE n <= 25`, table, shift))
+		subject := f.newSubject(t, table, "ordered_by: id\nmax_page_size: 5\nfields: {body: {type: text}, time: {type: time}}")
+		conformance.CheckSortKeys(t, subject, map[string][]time.Time{
+			"*": {time.Date(2024, 4, 1, 0, 0, 0, 0, time.UTC), time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)},
+		})
+	}
+}
+
 func (f fixture) testSortKeys(t *testing.T) {
+	t.Run("equal times", f.testSortKeysOfEqualTimes)
 	const irregular = "'0000-00-00', '2024-00-00', '2024-02-31 08:00', '0001-01-01', '9999-12-31', '2023-12-31 23:59:59.999999'"
 	for index, test := range []struct{ columnType, times string }{
 		{"datetime(6)", "NULL, NULL, " + irregular}, {"datetime(6) NOT NULL", irregular}, {"date", "NULL, '0000-00-00', '2024-02-00'"},

@@ -80,6 +80,11 @@ func (k Key) GetTime(isDescending bool) (_ time.Time, hasTime bool) {
 	return keyTime, k.HasValue() && keyTime.Year() >= 0 && keyTime.Year() <= 9999
 }
 
+// endsDay reports whether k, the key of a time, lies in the last microsecond of a day in UTC.
+func (k Key) endsDay(isDescending bool) bool {
+	return (k.negateIf(isDescending).GetValue()+1)%(24*time.Hour).Microseconds() == 0
+}
+
 // ParseNumberKey returns the key of a JSON number literal.
 func ParseNumberKey(literal string, isDescending bool) (_ Key, isNumber bool) {
 	if value, err := strconv.ParseInt(literal, 10, 64); err == nil {

@@ -3,7 +3,8 @@ package iterator
 import "github.com/fedsearch/fedsearch/internal/query"
 
 // A row's time can lie beyond the times that a range may name, and a connector that supplies the sort keys shows all
-// such times as the nearest one that RFC 3339 has. This file has the rules for the keys at those limits.
+// such times as the nearest one that RFC 3339 has. It shows a date that does not exist as the last microsecond of the
+// day before. This file has the rules for the keys at those limits.
 
 // getRangeStart returns the start of the narrowest range that holds all rows from key on, which has a value. It
 // reports false if only the whole stream does.
@@ -36,5 +37,5 @@ func (c *Contract) mayBeClamped(key Key) bool {
 		return false
 	}
 	first, last := newKeyRange(minPortableTime, minUpperLimitTime, c.Ordering.IsDescending)
-	return key.Compare(first) <= 0 || key.Compare(last) >= 0
+	return key.Compare(first) <= 0 || key.Compare(last) >= 0 || key.endsDay(c.Ordering.IsDescending)
 }

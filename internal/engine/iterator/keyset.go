@@ -18,6 +18,8 @@ type KeysetIterator struct {
 	// passedDigest is that of the rows that a search has passed, which are all before cursor if it startsAtFirstRow.
 	passedDigest     uint32
 	startsAtFirstRow bool
+	// isUnverified is true if the count and the anchor alone have shown the position, before which a row may have moved.
+	isUnverified bool
 	// lastRow, if hasLastRow, is the last row of the batches so far.
 	lastRow                   ScannedRow
 	hasLastRow, needsReversal bool
@@ -100,6 +102,7 @@ func (k *KeysetIterator) locate(reply *Reply) (cut int, isFound bool) {
 	hasAnchor := cut <= len(rows) && uint16(rows[cut-1].Hash) == position.anchor
 	switch {
 	case hasAnchor && (!hasDigest || getDigest(cut) == position.digest):
+		k.isUnverified = !hasDigest
 	case hasDigest && cut > 1 && cut-1 <= len(rows) && uint16(getDigest(cut-1))+position.anchor == uint16(position.digest):
 		cut-- // Only the anchor was deleted, or rows were inserted directly before it.
 		position.markAnchor((position.digest-getDigest(cut))&(1<<digestWidth-1), rows[cut:])
@@ -149,7 +152,7 @@ func (k *KeysetIterator) buildBatch(reply *Reply, cut int) (*Batch, error) {
 	if cut+len(rows) < len(reply.Rows) {
 		next = source.NewCursor(reply.Rows[cut+len(rows)-1].Cursor)
 	}
-	batch := &Batch{RowCount: len(rows), LowerBound: k.progress.LowerBound, IsLast: !next.Valid}
+	batch := &Batch{RowCount: len(rows), LowerBound: k.progress.LowerBound, IsLast: !next.Valid, IsUnverified: k.isUnverified}
 	batch.Rows, batch.EarlierTieCount = rows, UnknownTieCount
 	if k.contract.isTimeOrder() {
 		if err := k.assignKeys(rows, batch); err != nil {

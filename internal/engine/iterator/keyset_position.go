@@ -25,8 +25,6 @@ const (
 
 	// maxKeysetPositionBytes bounds a Position without those digests.
 	maxKeysetPositionBytes = 1 + 4 + 2
-	// maxKeysetDigestRows is the count up to which a Position has a digest. A token keeps the cursor of a deeper one.
-	maxKeysetDigestRows = 1000
 )
 
 // countMarkedRows returns the number of the first of rows, which follow p, that may have been consumed before.
@@ -59,10 +57,8 @@ func (p keysetPosition) advance(rows []ScannedRow) keysetPosition {
 	}
 	hasDigest := p.rowCount == 0 || p.digest != unknownDigest
 	p.rowCount, p.anchor = p.rowCount+int64(len(rows)), uint16(rows[len(rows)-1].Hash)
-	if hasDigest && p.rowCount <= maxKeysetDigestRows {
+	if hasDigest {
 		p.digest = addRowsToDigest(p.digest, rows)
-	} else {
-		p.digest = unknownDigest
 	}
 	return p
 }

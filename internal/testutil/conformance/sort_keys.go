@@ -94,10 +94,12 @@ func (c sortKeyCheck) run(t *testing.T, startTimes []time.Time) {
 	_, last := c.readForward(t, c.request)
 	require.Equal(t, expected, c.readAround(t, api.SearchRequest{PageToken: last.PageToken}), c.describeRequest())
 	for index, startTime := range startTimes {
-		// Every row ends a page, also among the rows that are shown with the time of a limit.
-		c.request.PageSize, c.request.StartTime = new(1), startTime.Format(time.RFC3339Nano)
-		ids, _ := c.readForward(t, c.request)
-		require.Equal(t, expected[c.findStartIndex(startTime):], ids, c.describeRequest())
+		// A page or a full reply ends between rows that the source sorts by different values, and shows with one time.
+		for _, pageSize := range []int{1, 50} {
+			c.request.PageSize, c.request.StartTime = &pageSize, startTime.Format(time.RFC3339Nano)
+			ids, _ := c.readForward(t, c.request)
+			require.Equal(t, expected[c.findStartIndex(startTime):], ids, c.describeRequest())
+		}
 		c.request.PageSize = new([]int{2, 7}[index%2])
 		// One request reads the start of the rows without a time, if those end the order.
 		require.LessOrEqual(t, c.countProbes(t, expected[c.findStartIndex(startTime):]), 1, c.describeRequest())

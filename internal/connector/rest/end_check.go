@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
@@ -181,13 +182,26 @@ func (c *connector) findRowBeyond(ctx context.Context, request source.PageReques
 	}
 	for _, item := range opposite.items {
 		if instant, hasTime := c.readTime(item); hasTime {
-			if c.newTimeWindow(request.Order).compareTimes(instant, lastTime) <= 0 || slices.Contains(c.listIDs(last), c.readID(item)) {
+			id, order := c.readID(item), c.newTimeWindow(request.Order).compareTimes(instant, lastTime)
+			if order < 0 || order == 0 && !c.followsLastTie(last, lastTime, id, request.Order) || slices.Contains(c.listIDs(last), id) {
 				break
 			}
-			return c.readID(item), nil
+			return id, nil
 		}
 	}
 	return "", nil
+}
+
+// followsLastTie reports whether the row with id, which has the lastTime of last, cannot lie in an earlier reply of the list in order.
+func (c *connector) followsLastTie(last *page, lastTime time.Time, id string, order source.Order) bool {
+	if firstTime, hasTime := c.readTime(last.items[0]); hasTime && !firstTime.Equal(lastTime) {
+		return true
+	}
+	ids := append(c.listIDs(last), id)
+	if order == source.OrderNewest {
+		slices.Reverse(ids)
+	}
+	return c.OrdersTiesByID && len(ids) > 2 && (slices.IsSortedFunc(ids, record.CompareIDs) || slices.IsSorted(ids))
 }
 
 // readLastTime returns the time of the last row of read that has one.

@@ -60,6 +60,30 @@ func TestHiddenResultCapOfASortableSourceLosesNoRow(t *testing.T) {
 	})
 }
 
+// requireCapAmongLastTiesIsRefused walks over 130 rows whose last tieCount have one time, under an undeclared result cap of 120.
+func requireCapAmongLastTiesIsRefused(t *testing.T, tieCount int, ordersTiesByID bool) {
+	mock := &sortedAPI{rows: listSortedRows(0, 130, 1), resultCap: 120}
+	for index := 130 - tieCount; index < 130; index++ {
+		mock.rows[index].second = 200
+	}
+	address := startAPI(t, mock.serve).url
+	for _, style := range []string{"offset", "page", "cursor", "link"} {
+		entry := sortedEntry{style: style, ordersTiesByID: ordersTiesByID, response: ", id: id"}
+		_, err := walkRows(t, openConnector(t, address, entry.format()), source.PageRequest{Order: source.OrderOldest})
+		require.ErrorContains(t, err, "result cap", style)
+	}
+}
+
+func TestHiddenResultCapAmongTheLastTiesIsRefused(t *testing.T) {
+	t.Parallel()
+	requireCapAmongLastTiesIsRefused(t, 15, false)
+	requireCapAmongLastTiesIsRefused(t, 60, true)
+}
+
+func TestHiddenResultCapInALongRunOfUnorderedTiesIsRefused(t *testing.T) {
+	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) { requireCapAmongLastTiesIsRefused(t, 60, false) })
+}
+
 func TestHiddenResultCapOfAnUnsortableSourceLosesNoRow(t *testing.T) {
 	mock := &listAPI{rows: listRange(1, 170), getNext: func(offset int) int { return map[bool]int{true: 170, false: offset}[offset == 100] }}
 	opened := openConnector(t, startAPI(t, mock.serve).url, cursorPaging+plainResponse+listEntry+"ordered_by: id")

@@ -2,6 +2,7 @@ package extract
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -20,7 +21,7 @@ var builtInFormatCodes = map[string]string{
 }
 
 // getFormatTokenPattern matches one token of a format code. The zeros after seconds are part of that token.
-var getFormatTokenPattern = compileLazily(`(?is)"[^"]*"|\[[^]]*]|[\\_*].|General|s[.,]0+|.`)
+var getFormatTokenPattern = compileLazily(`(?is)"[^"]*"|\[[^]]*]|[\\_*].|General|s[.,]0+|E[-+][0#?]+|.`)
 
 // numberFormat is the part of a cell's format that changes which words it shows.
 type numberFormat struct {
@@ -45,6 +46,8 @@ type digitMask struct {
 	sign int
 	// thousandsExponent counts the commas after the last placeholder, each of which divides the value by 1,000.
 	thousandsExponent int
+	// exponentCode is empty, or a token such as E+00.
+	exponentCode string
 }
 
 func isPlaceholder(token string) bool {
@@ -109,6 +112,11 @@ func parseDigitMask(tokens []string) digitMask {
 			}
 		case token == "," && index == placeholderEnd+mask.thousandsExponent:
 			mask.thousandsExponent++
+		case len(token) > 2 && (token[0] == 'E' || token[0] == 'e'):
+			mask.exponentCode = token
+		case strings.HasPrefix(token, "[$"):
+			currency, _, _ := strings.Cut(token[2:len(token)-1], "-") // A locale follows the hyphen.
+			literal.WriteString(currency)
 		case index == pointIndex || token == "," || token[0] == '[':
 		case token[0] == '_' || token[0] == '*':
 			literal.WriteByte(' ')
@@ -118,6 +126,26 @@ func parseDigitMask(tokens []string) digitMask {
 	}
 	mask.literals = append(mask.literals, literal.String())
 	return mask
+}
+
+// splitExponent returns the part of value that m displays before its exponent, and the text of that exponent, if m has one.
+func (m digitMask) splitExponent(value float64) (mantissa float64, exponentText string) {
+	if m.exponentCode == "" {
+		return value, ""
+	}
+	// The exponent is a multiple of the number of integer digits, as in ##0.0E+0.
+	step, exponent := max(len(m.placeholders), 1), 0
+	if value > 0 {
+		exponent = int(math.Floor(math.Log10(value)/float64(step))) * step
+	}
+	if value/math.Pow10(exponent)+math.Pow10(-m.fractionDigitCount)/2 >= math.Pow10(step) { // The rounding carries.
+		exponent += step
+	}
+	sign := strings.TrimPrefix(m.exponentCode[1:2], "-")
+	if exponent < 0 {
+		sign = "-"
+	}
+	return value / math.Pow10(exponent), fmt.Sprintf("E%s%0*d", sign, strings.Count(m.exponentCode, "0"), max(exponent, -exponent))
 }
 
 // formatValue returns what m displays for the decimal number text, without its sign and its grouping, or "".
@@ -130,6 +158,7 @@ func (m digitMask) formatValue(text string) string {
 	if m.isPercent {
 		value *= 100
 	}
+	value, exponent := m.splitExponent(value)
 	if m.fractionDigitCount >= 0 && value != math.Trunc(value) {
 		// A spreadsheet rounds a decimal half up, although its binary value may be less.
 		value *= 1 + 0x1p-51
@@ -149,5 +178,5 @@ func (m digitMask) formatValue(text string) string {
 	if hasFraction {
 		shown.WriteString("." + fraction)
 	}
-	return strings.TrimSpace(shown.String() + m.literals[len(m.placeholders)])
+	return strings.TrimSpace(shown.String() + exponent + m.literals[len(m.placeholders)])
 }

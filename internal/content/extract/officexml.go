@@ -96,7 +96,8 @@ func (h *officeHandler) startElement(element *xmlElement) error {
 	case "sp":
 		h.isInPlaceholder = false
 	case "ph":
-		h.isInPlaceholder = true
+		// The header and the footer of handouts are only in their master.
+		h.isInPlaceholder = element.getAttribute("type") != "hdr" && element.getAttribute("type") != "ftr"
 	case "pic":
 		h.isInPicture = !h.isLayout
 	case "ext":

@@ -96,7 +96,7 @@ type openDocumentHandler struct {
 	frameArea float64
 	// isInField is true inside one of propertyFields. isAtShapeStart is true after the start tag of a shape, whose title is no field.
 	isInField, isAtShapeStart bool
-	// cellValue is the number or the date of the open cell, until its text.
+	// cellValue is the value of the open cell, until its text or its end.
 	cellValue string
 	changes   changeIndex
 	revisions revisionWriter
@@ -120,8 +120,8 @@ func (h *openDocumentHandler) startElement(element *xmlElement) error {
 		return cmp.Or(h.x.writeNote(element.getAttribute("name")), h.x.writeOptionalBreak(h.getTarget()))
 	}
 	switch string(element.name) {
-	case "table-cell":
-		h.cellValue = cmp.Or(element.getAttribute("value"), strings.Replace(element.getAttribute("date-value"), "T", " ", 1))
+	case "table-cell", "covered-table-cell", "change-track-table-cell":
+		h.cellValue = cmp.Or(element.getAttribute("value"), element.getAttribute("string-value"), strings.Replace(element.getAttribute("date-value"), "T", " ", 1))
 	case "style":
 		h.styleName = element.getAttribute("name")
 		if h.isBoundaryStyle[element.getAttribute("parent-style-name")] {
@@ -176,6 +176,8 @@ func (h *openDocumentHandler) endElement(name []byte) (err error) {
 	switch string(name) {
 	case "span":
 		return h.endSpan()
+	case "table-cell", "covered-table-cell", "change-track-table-cell":
+		err, h.cellValue = h.x.writeNote(h.cellValue), ""
 	case "change-info":
 		// Its author and its comment are no deleted text.
 		if h.changes.isInDeletion {

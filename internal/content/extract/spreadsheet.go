@@ -154,7 +154,7 @@ var (
 	// getEscapePattern matches how SpreadsheetML writes a character that XML lacks, such as a carriage return.
 	getEscapePattern = compileLazily(`_x[0-9A-Fa-f]{4}_`)
 	// getHeaderCodePattern matches the commands in a page header, such as &C and &"Arial,Bold", and the escaped ampersand.
-	getHeaderCodePattern = compileLazily(`&("[^"]*"|\d+|K\w{6}|[A-Z&])`)
+	getHeaderCodePattern = compileLazily(`&("[^"]*"|\d+|K\w{6}|K\d\d[-+]\d{3}|[A-Z&])`)
 )
 
 // readNumber returns the text of a numeric cell. It adds the value, and what the cell displays, to the notes if they differ from that.

@@ -37,6 +37,9 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 	if separated := separateAmounts(literal.text); t.grammar >= Grammar4 && separated != literal.text {
 		texts = appendRegrouped(texts, spelling{text: separated, isPrefix: literal.isPrefix})
 	}
+	if t.grammar >= Grammar7 {
+		texts = addIndianSpellings(texts)
+	}
 	if len(texts) > 1 || isQuoted || t.field == "" {
 		return texts
 	}

@@ -64,7 +64,8 @@ const (
 	// Grammar6 adds source:, sample:, person: with its definitions, and regex().
 	Grammar6
 	// Grammar7 has the syntax of Grammar6. It matches a name alike in every kind of term (people.go), ends a prefix at a
-	// separator, reads typographic dashes as hyphens, keeps the order in a chain of PRE, and has more notes.
+	// separator, reads typographic dashes as hyphens, keeps the order in a chain of PRE, knows the digit groups
+	// of India, and has more notes.
 	Grammar7
 
 	// LatestGrammar is the greatest Grammar, and that of every new query.

@@ -253,11 +253,25 @@ func (f *PassageFinder) listRegexPassages(values []string, mayCut bool) (passage
 				continue
 			}
 			if mayCut {
-				value = value[FindWordBoundary(value, max(bounds[0]-PassageBytes/2, 0)):FindWordBoundary(value, bounds[1]+PassageBytes/2)]
+				value = cutRegexPassage(f.predicates[index].Predicate, value, bounds)
 			}
 			passages, f.isFound[index] = append(passages, value), true
 			break
 		}
 	}
 	return passages
+}
+
+// cutRegexPassage returns a part of value that predicate matches, given the bounds of a match. A long match, as that of .*word.*, gives
+// way to the first short part of it that matches too.
+func cutRegexPassage(predicate *query.Predicate, value string, bounds []int) string {
+	cut := func(start, end int) string {
+		return value[FindWordBoundary(value, max(start, 0)):FindWordBoundary(value, end)]
+	}
+	for start := bounds[0]; bounds[1]-bounds[0] > 2*PassageBytes && start < bounds[1]; start += PassageBytes {
+		if passage := cut(start, start+2*PassageBytes); findRegexMatch(predicate, passage) != nil {
+			return passage
+		}
+	}
+	return cut(bounds[0]-PassageBytes/2, bounds[1]+PassageBytes/2)
 }

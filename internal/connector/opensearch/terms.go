@@ -35,8 +35,11 @@ const (
 
 	// These surround the pattern of a word.
 	wordStartRegexp, wordEndRegexp, anyRegexp = "(.*[^0-9a-z])?", "([^0-9a-z].*)?", ".*"
+	// keywordStartRegexp is wordStartRegexp for a keyword, which keeps its letter case. If a capital were both a separator and a letter
+	// of the value, the automaton would double with each repetition of that letter.
+	keywordStartRegexp = "(.*[^0-9A-Za-z])?"
 	// maxPatternLength leaves room for them.
-	maxPatternLength = maxRegexpLength - len(wordStartRegexp+"()"+wordEndRegexp)
+	maxPatternLength = maxRegexpLength - len(keywordStartRegexp+"()"+wordEndRegexp)
 )
 
 func (b *queryBuilder) buildKeywordClause(field indexedField, predicates []*query.Predicate) object {
@@ -109,7 +112,7 @@ func formatKeywordRegexp(predicate *query.Predicate, ignoreAbove int) string {
 		return ""
 	}
 	if predicate.IsLenientAtSource {
-		return wordStartRegexp + expression + cmp.Or(suffix, wordEndRegexp)
+		return keywordStartRegexp + expression + cmp.Or(suffix, wordEndRegexp)
 	}
 	return expression + suffix
 }
@@ -258,7 +261,9 @@ func mergeRegexps(expressions []string) (merged []string) {
 	patternsByTemplate := map[string][]string{}
 	for _, pattern := range expressions {
 		template := " "
-		for _, before := range []string{wordStartRegexp, joinedStartRegexp, latinJoinedStartRegexp, markup.UnterminatedSeparatorExpression, anyRegexp} {
+		for _, before := range []string{
+			wordStartRegexp, keywordStartRegexp, joinedStartRegexp, latinJoinedStartRegexp, markup.UnterminatedSeparatorExpression, anyRegexp,
+		} {
 			if rest, isFound := strings.CutPrefix(pattern, before); isFound {
 				template = before + template
 				pattern = rest

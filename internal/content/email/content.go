@@ -29,7 +29,7 @@ type Content struct {
 	Alternatives []reading.Alternative
 	// Links holds the link targets and the alternative texts of images in the HTML parts of Text, and the text outside the parts.
 	Links []reading.Text
-	// AttachmentNames holds the file names of the parts, outside attachments.
+	// AttachmentNames holds the file names of the parts, outside attachments. An attachment without a name has its media type there.
 	AttachmentNames []string
 	Attachments     []Attachment
 	// UnsearchableParts holds "NAME: REASON" for each part that was not read, or not all of it.
@@ -158,13 +158,7 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 		e.addUnsearchable(collector.path+"header", reasonTooLarge)
 		e.budget.Exhaust()
 	}
-	switch {
-	case fileName == "" || part.IsMultipart():
-	case collector.path == "":
-		e.content.AttachmentNames = append(e.content.AttachmentNames, fileName)
-	default:
-		collector.addText(reading.Text{Value: fileName})
-	}
+	e.addFileName(part, fileName, collector)
 	// Content-Type may give another name than Content-Disposition.
 	if typeName := (&Part{Parameters: part.Parameters}).GetFileName(); typeName != "" && typeName != fileName {
 		collector.links = append(collector.links, reading.Text{Value: typeName})
@@ -197,6 +191,24 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 		collector.links = append(collector.links, part.listInformationalTexts()...)
 	}
 	collector.links = append(collector.links, part.listDOSHeaderReadings()...)
+}
+
+func (e *extractor) addFileName(part *Part, fileName string, collector *textCollector) {
+	switch {
+	case fileName == "" && collector.path == "" && !e.isFile && part.isAttached():
+		e.content.AttachmentNames = append(e.content.AttachmentNames, part.MediaType)
+	case fileName == "" || part.IsMultipart():
+	case collector.path == "":
+		e.content.AttachmentNames = append(e.content.AttachmentNames, fileName)
+	default:
+		collector.addText(reading.Text{Value: fileName})
+	}
+}
+
+// isAttached reports whether a mail client lists the part as an attachment even if it has no name.
+func (p *Part) isAttached() bool {
+	role := p.GetRole()
+	return role != RoleBody && (role == RoleAttachment || p.Disposition == "attachment") && !strings.HasSuffix(p.MediaType, "-signature")
 }
 
 func (e *extractor) addAttachment(part *Part, name string, depth int) {

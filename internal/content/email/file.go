@@ -56,8 +56,30 @@ func (p *Part) mayHoldEncodedText(content []byte, text string) bool {
 	isProse := slices.Contains([]string{"text/plain", "text/html", "text/enriched"}, p.MediaType)
 	return p.GetFileName() != "" || p.MediaType == "message/partial" || (strings.HasPrefix(p.MediaType, "text/") && !isProse) ||
 		IsBinary([]byte(text[:min(len(text), SniffBytes)])) ||
-		// A data URL, and the source of another message, as in a delivery report.
-		bytes.Contains(content, []byte(";base64,")) || strings.Contains(text, "\nContent-Transfer-Encoding:")
+		// The source of another message, as in a delivery report.
+		hasBase64(content) || strings.Contains(text, "\nContent-Transfer-Encoding:")
+}
+
+// hasBase64 reports whether content has a data URL, or a word that is as long as a line of base64 and has only its characters.
+// A run inside a link is none.
+func hasBase64(content []byte) bool {
+	const minRunBytes = 60
+	isInRun := func(value byte) bool { return (value|0x20)-'a' < 26 || value-'0' < 10 || value == '+' || value == '/' }
+	// Every such run has one of the indexes that the loop tests.
+	for index := minRunBytes - 1; index < len(content); index += minRunBytes {
+		start, end := index, index
+		for start > 0 && isInRun(content[start-1]) {
+			start--
+		}
+		for end < len(content) && isInRun(content[end]) {
+			end++
+		}
+		if end-start >= minRunBytes && (start == 0 || content[start-1] <= ' ' || content[start-1] == '>') {
+			return true
+		}
+		index = end
+	}
+	return bytes.Contains(content, []byte(";base64,"))
 }
 
 // formatMediaType returns the media type with the parameters that say how to read a text.

@@ -80,9 +80,7 @@ func TestReplyThatIsCutAgainAndAgainChangesNoPage(t *testing.T) {
 	remote.intercept.Store(new(func(_ int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		body := peekBody(request)
 		asked, err := site.DecodeRequest(body)
-		if !assert.NoError(t, err) {
-			return
-		}
+		require.NoError(t, err)
 		receivedCount := asked.Streams[0].ReceivedBatchCount
 		var block site.BlockWriter
 		for index, frame := range readFrames(t, string(body), bytes.NewReader(serveSiteRequest(request.Context(), next, body))) {

@@ -67,6 +67,7 @@ var (
 		{effect: harmless, changed: entrySettings{"max_page_size": 7}},
 		{effect: harmless, changed: entrySettings{"fixed_page_size": true}},
 		{effect: harmless, changed: entrySettings{"read_mode": "sequential"}, common: seekable},
+		{effect: safeToAdd, changed: entrySettings{"null_keys": "none"}, common: entrySettings{"fields.time.pushdown": "inexact"}},
 		{effect: pinned, changed: entrySettings{"null_keys": "last"}, common: entrySettings{"fields.time.pushdown": "inexact", "null_keys": "none"}},
 		{effect: harmless, common: seekable, changed: entrySettings{
 			"max_cursor_bytes": 40, "max_id_bytes": 12, "max_row_bytes": "2MiB", "max_empty_replies": 50, "limits.max_concurrency": 50,

@@ -3,7 +3,9 @@ package export
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -15,13 +17,19 @@ type objectVersion struct {
 	uploadTime time.Time
 }
 
+// isObjectKey reports whether key is that of the file with id. An id escapes the bytes of a name that is not UTF-8 as characters
+// for private use, and the key has them decoded.
+func isObjectKey(key, id string) bool {
+	return key == id || key != "" && strings.ContainsFunc(id, func(character rune) bool { return unicode.Is(unicode.Co, character) })
+}
+
 // readObjectVersion returns nil for any other row. It tests the fields, because a gateway hides the type of its source.
 func readObjectVersion(id string, getField func(name string) []byte) *objectVersion {
 	size := record.FormatValue(getField("size"))
 	// A row has upload_time if its time is the file's own date.
 	timeText := cmp.Or(record.FormatValue(getField("upload_time")), record.FormatValue(getField("time")))
 	uploadTime, hasTime := record.ParseRFC3339([]byte(timeText))
-	if record.FormatValue(getField("key")) != id || size == "" || !hasTime {
+	if !isObjectKey(record.FormatValue(getField("key")), id) || size == "" || !hasTime {
 		return nil
 	}
 	return &objectVersion{size: size, uploadTime: uploadTime}

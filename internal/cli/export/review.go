@@ -16,6 +16,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/ledger"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
@@ -155,7 +156,7 @@ func (c *selectionCopier) takeReviewedRow(row *api.Row) bool {
 		if !isSameRow(reference, present) {
 			continue
 		}
-		name := c.Selection.reviewByRow[reference].hashes.findChangedField(row)
+		name := c.Selection.reviewByRow[reference].hashes.findChangedField(row, c.sourceInfoByName[row.Source].Fields)
 		if name == "" {
 			return c.takePending(reference)
 		}
@@ -230,6 +231,8 @@ func (c *selectionCopier) lookUp(ctx context.Context, sourceName, queryText stri
 	// A query by id passes over a refused folder or directory, whereas the request for one of its records fails.
 	if needsRecords || err == nil && c.sourceInfoByName[sourceName].HasContent {
 		err = c.copyRecords(ctx, c.listPending(sourceName, ids))
+	} else if err == nil {
+		err = c.copyMatchesWithAttachments(ctx, sourceName, ids)
 	}
 	switch {
 	case err == nil:
@@ -262,6 +265,30 @@ func (c *selectionCopier) copyMatches(ctx context.Context, request api.SearchReq
 	}
 	if hasRefusal && len(c.listPending(request.Sources[0], ids)) > 0 {
 		return fmt.Errorf("source %s %w", request.Sources[0], ErrContainerRefused)
+	}
+	return nil
+}
+
+// copyMatchesWithAttachments repeats the lookup of the rows whose attachments seem to have changed, since a source may list
+// them only for a query that reads them.
+func (c *selectionCopier) copyMatchesWithAttachments(ctx context.Context, sourceName string, ids []string) error {
+	const anyAttachments = " (" + email.FieldAttachmentText + ":* OR -" + email.FieldAttachmentText + ":*)"
+	if _, hasAttachments := c.sourceInfoByName[sourceName].Fields[email.FieldAttachmentText]; !hasAttachments {
+		return nil
+	}
+	var changedIDs []string
+	pending := c.listPending(sourceName, ids)
+	c.mutex.Lock()
+	for _, reference := range pending {
+		if c.changedFieldByRow[reference] == email.FieldAttachments {
+			changedIDs = append(changedIDs, reference.ID)
+		}
+	}
+	c.mutex.Unlock()
+	for _, group := range groupIDs(changedIDs) {
+		if err := c.copyMatches(ctx, api.SearchRequest{Query: formatIDQuery(group) + anyAttachments, Sources: []string{sourceName}}, group); err != nil {
+			return err
+		}
 	}
 	return nil
 }

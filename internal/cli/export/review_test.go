@@ -62,6 +62,53 @@ func TestReviewExportsOnlyTheRowThatWasReviewed(t *testing.T) {
 	}
 }
 
+// The page keeps the literal of a number that a float would print otherwise, and hashes it like a string.
+func TestReviewAcceptsTheNumbersAsThePageHashesThem(t *testing.T) {
+	for _, literal := range []string{"12.50", "1234567890123456789", "1e-07", "-0", "1e400"} {
+		for present, isSame := range map[string]bool{literal: true, "1234567890123456788": false} {
+			f := newFixture(t, "rows.jsonl", 1)
+			f.handler.Rows[0].Fields = fmt.Appendf(nil, `{"amounts":[7,%s]}`, present)
+			f.selectRows(fmt.Sprintf(`{"tags":["hot"],"source":"mail","id":"0","field_hashes":{"amounts":%q}}`, hashValue("0", []any{7.0, literal})), "hot")
+			assert.Equal(t, isSame, f.runExport().Complete, "%s, %s", literal, present)
+		}
+	}
+}
+
+func TestReviewComparesAFileWhoseNameIsNotUTF8AsAFile(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 1)
+	f.handler.Rows[0].ID, f.handler.Rows[0].Fields = "m\U0010fefc", []byte(`{"key":"mü","size":5,"time":"2024-03-01T08:00:00Z"}`)
+	f.selectRows(`{"tags":["hot"],"source":"mail","id":"`+f.handler.Rows[0].ID+`",`+
+		`"fields":{"key":"mü","size":5,"time":"2019-01-01T00:00:00Z","upload_time":"2024-03-01T08:00:00Z"}}`, "hot")
+	assert.True(t, f.runExport().Complete)
+}
+
+func TestReviewWithholdsARowThatHasGainedAText(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 1)
+	f.setSourceInfo(api.SourceInfo{Fields: map[string]api.FieldInfo{"comment_text": {Type: "text"}}}, api.StatusExhausted)
+	f.handler.Rows[0].Fields = []byte(`{"title":"fee","comment_text":["privileged"]}`)
+	f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":{"title":"fee"}}`, "hot")
+	manifest := f.runExport()
+	require.Len(t, manifest.MissingRows, 1)
+	assert.Contains(t, manifest.MissingRows[0].Reason, "another comment_text")
+}
+
+func TestReviewComparesAttachmentsThatAQueryByIDDoesNotList(t *testing.T) {
+	for _, hasContent := range []bool{false, true} {
+		for _, listed := range []string{`{"title":"fee"}`, `{"title":"fee","attachments":["a"]}`} {
+			for names, isSame := range map[string]bool{`["a","b"]`: true, `["a","b","privileged"]`: false} {
+				f := newFixture(t, "rows.jsonl", 1)
+				f.setSourceInfo(api.SourceInfo{HasContent: hasContent, Fields: ticketFields}, api.StatusExhausted)
+				f.handler.Rows[0].Fields = []byte(`{"title":"fee","attachments":` + names + `}`)
+				f.handler.Intercept(apitest.Reply(api.ExportLine{Row: &api.Row{Source: "mail", ID: "0", Fields: []byte(listed)}}, api.ExportLine{End: true}))
+				f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":{"title":"fee","attachments":["a","b"]}}`, "hot")
+				assert.Equal(t, isSame, f.runExport().Complete, "%t, %s, %s", hasContent, listed, names)
+			}
+		}
+	}
+}
+
+var ticketFields = map[string]api.FieldInfo{"attachments": {Type: "text"}, "attachment_text": {Type: "text"}}
+
 func TestReviewSelectsAmongRowsThatShareAnID(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 2)
 	f.handler.Rows[1].ID = "0"

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -23,6 +24,7 @@ const (
 	// maxUncutValueBytes bounds the values that are whole also in a truncated row.
 	maxUncutValueBytes = 256
 	uploadTimeField    = "upload_time"
+	textType           = "text"
 )
 
 var (
@@ -83,15 +85,24 @@ func hashFields(id string, valueByName map[string]any) (hashes fieldHashes) {
 	return hashes
 }
 
-// findChangedField returns a field by which row is not the one that h describes, or "". h may be nil or lack fields.
-func (h fieldHashes) findChangedField(row *api.Row) string {
+// decodeLiteralFields keeps the literal of each number, as the web page does.
+func decodeLiteralFields(fields json.RawMessage) (valueByName map[string]any) {
+	decoder := json.NewDecoder(bytes.NewReader(fields))
+	decoder.UseNumber()
+	_ = decoder.Decode(&valueByName) // Fields that are no object have no value.
+	return valueByName
+}
+
+// findChangedField returns a field by which row is not the one that h describes, or "". h may be nil or lack fields. declared
+// holds the fields of the row's source.
+func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.FieldInfo) string {
 	if len(h) == 0 {
 		return ""
 	}
-	present := decodeFields(row.Fields)
+	present, withFloats := decodeLiteralFields(row.Fields), decodeFields(row.Fields)
 	emptyHash := hashValue(row.ID, nil)
 	reviewed, names := maps.Clone(h), slices.Sorted(maps.Keys(present))
-	switch {
+	switch key, _ := present["key"].(string); {
 	case row.GetUIDValidity() != 0: // A mail never changes, and these fields are those of messageIdentity.
 		if reviewed[client.MessageIDField] == "" && reviewed["time"] != "" {
 			reviewed[client.MessageIDField] = emptyHash
@@ -99,7 +110,7 @@ func (h fieldHashes) findChangedField(row *api.Row) string {
 		if names = []string{client.MessageIDField}; hashValue(row.ID, present[client.MessageIDField]) == emptyHash {
 			names = append(names, "time", "subject")
 		}
-	case present["key"] == row.ID && present["size"] != nil: // The text and the time of a file depend on the query.
+	case isObjectKey(key, row.ID) && present["size"] != nil: // The text and the time of a file depend on the query.
 		if names = []string{"size", "time"}; reviewed[uploadTimeField] != "" {
 			reviewed["time"] = reviewed[uploadTimeField]
 		}
@@ -109,9 +120,17 @@ func (h fieldHashes) findChangedField(row *api.Row) string {
 			byteCount := len(appendLeaves(nil, present[name]))
 			return byteCount == 0 || isCut && byteCount > maxUncutValueBytes || slices.Contains(queryDependentFields, name)
 		})
+		for _, name := range names { // A row omits a text that it does not have yet, such as the first comment of a ticket.
+			if reviewed[name] == "" && !isCut && declared[name].Type == textType {
+				reviewed[name] = emptyHash
+			}
+		}
+		if present[email.FieldAttachments] == nil && !isCut { // The caller then repeats the lookup with the attachments.
+			names = append(names, email.FieldAttachments)
+		}
 	}
 	for _, name := range names {
-		if reviewed[name] != "" && reviewed[name] != hashValue(row.ID, present[name]) {
+		if hash := reviewed[name]; hash != "" && hash != hashValue(row.ID, present[name]) && hash != hashValue(row.ID, withFloats[name]) {
 			return name
 		}
 	}

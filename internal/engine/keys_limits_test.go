@@ -60,7 +60,7 @@ func TestUnreadableTimesAfterEmptyReplies(t *testing.T) {
 		request = delivered.readPages(t, node, request, maxTestPages/100)
 		require.Empty(t, request.PageToken, "walk did not end")
 		delivered.requireAll(t, model.listUnchangedMatchIDs())
-	})
+	}, 7740136)
 }
 
 // newUnreadableTimeSource returns a source with ranges whose rows have the ids and the seconds from 1 to rowCount. If a time
@@ -153,7 +153,7 @@ func requireModelOrder(t *testing.T, model *modelSource, order api.Order, pageSi
 
 // TestChangesAroundUnreadableTimes requires that a walk gives every unchanged row, and marks every repeat.
 func TestChangesAroundUnreadableTimes(t *testing.T) {
-	runRandomCases(t, 5, checkUnreadableTimes, 71000529, 71000637, 72009003, 74007896)
+	runRandomCases(t, 5, checkUnreadableTimes, 71000529, 71000637, 72009003, 74007896, 8810305)
 }
 
 // These sources reorder a run of more than 10 replies.

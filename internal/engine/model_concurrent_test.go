@@ -91,7 +91,7 @@ func TestNavigationAcrossConcurrentChanges(t *testing.T) {
 
 // TestChangesBeforeMostRequests walks a source of any class that changes during consecutive attempts to find its position.
 func TestChangesBeforeMostRequests(t *testing.T) {
-	runRandomCases(t, 5, checkChangesBeforeMostRequests, 2200617, 22000697, 72004138, 72011992, 73002976, 140000750, 140003380, 140004316, 172003524, 7720390)
+	runRandomCases(t, 5, checkChangesBeforeMostRequests, 2200617, 22000697, 72004138, 72011992, 73002976, 140000750, 140003380, 140004316, 172003524, 7720390, 8810151)
 }
 
 func TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop(t *testing.T) {

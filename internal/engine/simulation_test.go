@@ -117,8 +117,11 @@ func TestSimulation(t *testing.T) {
 		(*scenario).checkResumeAfterEveryRow, (*scenario).checkPrefetchChangesNoByte, (*scenario).checkRefusedPagesLoseNothing,
 		(*scenario).checkIncompletePagesLoseNothing, (*scenario).checkExportCheckpoints,
 	}
-	endSeed := *firstSeed + *seedCount
-	for seed := *firstSeed; seed < endSeed; seed++ {
+	seeds := []uint64{8811630}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

@@ -42,6 +42,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [iterator-interfaces](iterator-interfaces.md) | The interfaces of the iterators and of the site request |
 | [late-pages](late-pages.md) | Late pages of sources that are read directly |
 | [ledger](ledger.md) | A ledger in the clients |
+| [liveness](liveness.md) | Every bookmark of a source at rest continues |
 | [load-generator](load-generator.md) | A load generator that does not distort the p99 |
 | [loop-guards](loop-guards.md) | Loop guards |
 | [markup-in-fields](markup-in-fields.md) | Markup in the fields of a source |

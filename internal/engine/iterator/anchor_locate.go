@@ -427,6 +427,8 @@ func (l *anchorLocator) accept(cut int) location {
 	// After a search, the next read must not start another. With offsets, one reply around the position decides instead.
 	if cut == len(l.rows) && !l.isLast && (!l.isSearch || l.contract.CursorType == source.CursorOffset) {
 		l.successor = successor
+	} else if cut == len(l.rows) && !l.isLast && l.isWholeSearch {
+		l.predecessor = rowHash{} // A later row can have its short hash by chance.
 	}
 	if read := history("").addRows(l.rows[:cut], len(l.history)); !l.history.hasSameEnd(read) {
 		l.history = read // Rows before the anchor were inserted or deleted.

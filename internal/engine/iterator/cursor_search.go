@@ -31,12 +31,21 @@ func (c *Contract) getNearbyRows() int64 {
 // retry has the first cursor of the hint read again. It returns no batch, since a token would forget retryCount.
 func (r *cursorReader) retry() (*Batch, error) {
 	if r.attempts.retryCount == maxRetries {
-		return nil, r.newChangedError()
+		return r.refusePosition()
 	}
 	r.attempts.retryCount++
 	r.hint.stall = stall{}
 	r.closeBuffer()
 	return restart()
+}
+
+// refusePosition fails with source_changed, unless a cycle explains why each attempt has missed the position.
+func (r *cursorReader) refusePosition() (*Batch, error) {
+	fail := func() (*Batch, error) { return nil, r.newChangedError() }
+	if r.contract.IsAddressable() || r.attempts.lastRead == nil {
+		return fail()
+	}
+	return r.rejectCycle(r.attempts.lastRead.reply, maxJoinLookahead, fail)
 }
 
 func (r *cursorReader) newChangedError() error {
@@ -135,7 +144,7 @@ func (r *cursorReader) startSearch() (*Batch, error) { return r.startSearchFrom(
 // startSearchFrom is startSearch for a position that is known to follow the row at minIndex of the hint's selection.
 func (r *cursorReader) startSearchFrom(minIndex int64) (*Batch, error) {
 	if r.attempts.searchCount >= maxSearches {
-		return nil, r.newChangedError()
+		return r.refusePosition()
 	}
 	r.attempts.searchCount++
 	r.startsSearch = true

@@ -303,9 +303,9 @@ func (p *mixedProof) locate(rows *window) (location, error) {
 }
 
 // precedesSmallerKey reports whether a key below that of the position follows an anchor without one. That is no loop if
-// the window shows a key before the anchor, or if no consumed tie has a key.
+// the window shows a key before the anchor, or if no consumed tie has a key, which a restart leaves unknown.
 func (p *mixedProof) precedesSmallerKey(rows *window, runStart int) bool {
-	if p.trailCount == 0 || p.trailCount >= p.keyed.tieCount {
+	if p.trailCount == 0 || p.trailCount >= p.keyed.tieCount || p.keyed.repeats.restartCount > 0 {
 		return false
 	}
 	index := p.keyed.findAnchor(rows.rows[:runStart])

@@ -2,7 +2,7 @@ package merge
 
 import "github.com/fedsearch/fedsearch/api"
 
-// A token with a frontier rounds the bounds down, and drops the continuations that a key replaces. That can undo all
+// A full token rounds the bounds down, and drops cursors and the continuations that a key replaces. That can undo all
 // that a page has scanned. So a page without a row ends at its limits only if its token starts later than the page did.
 
 // scanStart is where a state starts to read: the least head of the sources that are available.
@@ -25,7 +25,7 @@ func (m *timeMerge) findScanStart(state *State) scanStart {
 // extendScan gives a page that has reached a limit of its scan new limits, if its token would make no progress. It
 // reports whether it has.
 func (m *timeMerge) extendScan() bool {
-	if m.page.StopReason != api.StopScanLimit || len(m.page.Rows) > 0 || !m.state.HasFrontier || m.options.RestoreState == nil {
+	if m.page.StopReason != api.StopScanLimit || len(m.page.Rows) > 0 || m.options.RestoreState == nil {
 		return false
 	}
 	m.storePositions()
@@ -37,8 +37,10 @@ func (m *timeMerge) extendScan() bool {
 	if after.index < 0 || after.head.compare(before.head) > 0 {
 		return false
 	}
-	// Within one key, only the continuation of a source that the page has read is progress.
-	if least := &restored.Sources[after.index]; m.inputs[after.index].batch != nil && (least.Continuation.Position != "" || least.IsStalled) {
+	// Within one key, only the continuation of the source that the page has read last is progress.
+	least, start := &restored.Sources[after.index], &m.start.Sources[after.index]
+	hasMoved := least.Continuation != start.Continuation || least.RescanCount != start.RescanCount
+	if after.index == m.state.Turn && hasMoved && (least.Continuation.Position != "" || least.IsStalled) {
 		return false
 	}
 	m.page.StopReason, m.scannedRows = "", min(m.scannedRows, 1)

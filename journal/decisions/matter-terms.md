@@ -24,8 +24,8 @@ The lattice of possible matches spells normalized words, and an expression needs
 `^` and `$` matched at the edges of the passages of a shortened row. No marker at a cut is safe for every expression, so the row names the anchored expressions that its whole text lacks.
 
 ## The review file
-Two reviewers can tag one row. "The later edit wins" depends on their clocks and drops a privilege call silently, and a plain union restores every removed tag. Each entry lists its revisions
-instead. An entry that descends from the other replaces it, and otherwise the row gets both and the tag `conflict`.
+Two reviewers can tag one row. "The later edit wins" depends on their clocks and drops a privilege call silently, and a plain union restores every removed tag. An edit that descends
+from the other replaces it, and otherwise the row gets both and the tag `conflict`. [review-merge.md](review-merge.md) has the design.
 
 The export asks for up to 500 ids in one query, where a request for each row would take a round trip each, and a scan each in a source that cannot select by id. Such a source is transferred once
 if it would need more than four scans.

@@ -12,7 +12,8 @@ page, since it kept its hashes by row offset in session storage. So after a book
 The page keeps the same ledger as the Go client ([ledger.md](ledger.md)), with the same rules of identity. Both are tested on
 `internal/ledger/testdata/passes.json`. The choices below were made by reasoning, and only the memory was measured.
 
-**A review is a user and a query.** The server's form of the query is the key, because a bookmark reveals nothing else.
+**A review is a user and a query.** The server's form of the query is the key, because a bookmark reveals nothing else. Letter case,
+spaces, `AND` and the identifiers of people are left out of it. In mode `none` the user is a constant.
 
 | Other key | Why not |
 | --- | --- |
@@ -26,6 +27,9 @@ because adding a store to the existing one needs an upgrade, which any open tab 
 
 **The salt derives from the user and the query.** A random one would be stronger, but two browsers, or two tabs that start at once,
 could not merge their ledgers. The file holds other hashes of both, so it reveals neither the salt nor the query.
+
+**A ledger of 0.7.0 keeps its salt.** Its hashes cannot be converted, so its entries join the table as they are, and each row is looked up under
+every adopted salt. A file of such a review holds those salts. Keeping the old key for the whole review lost, because two browsers could then not merge their files.
 
 **One table for all sources.** An entry has 24 bytes and 2 more for its source, under an index of at most 5.6 bytes a row. A table
 for each source, as in Go, would leave a partly filled typed array for each of 1,000 sources. A unit test adds a million mails of
@@ -50,3 +54,5 @@ earliest response whose new rows are not shown yet. Reading a few responses twic
   equals a copy whose original was deleted.
 - Rows that are on screen for less time than it takes to open the ledger, before a reload or a new search, are not recorded. A check lists them again.
 - The browser may evict IndexedDB. The saved file is the remedy.
+- A ledger of 0.7.0 is found only under the query as it was typed then, and in mode `none` under an address that this browser has tagged from or has had since the upgrade.
+  Its mails still depend on the custodian. A row that is under two salts counts twice in the menu, and as gone.

@@ -21,11 +21,13 @@ import { People } from "./model/people.js";
 import { PreviousTokenStore } from "./model/previous-token-store.js";
 import { quoteValue } from "./model/query-text.js";
 import { ReadPageStore } from "./model/read-page-store.js";
+import { describeUnstoredTags } from "./model/review-notices.js";
 import { computeRowKey } from "./model/row-digest.js";
 import { detectRecoveredSources, ScanProgress } from "./model/scan-progress.js";
 import { SearchCount } from "./model/search-count.js";
 import { listHints } from "./model/search-hints.js";
 import { SignIn } from "./model/sign-in.js";
+import { getOwnerId, loadLegacyUserIds } from "./model/storage-owner.js";
 import { TagStore } from "./model/tag-store.js";
 import { buildStartRequest, convertStartToRange } from "./model/timeline.js";
 import { WalkDescription } from "./model/walk-description.js";
@@ -57,7 +59,7 @@ class App {
     window,
     storage: sessionStore,
     address: this.#address,
-    hasUnsavedWork: () => this.#exportMenu.hasUnsavedWork,
+    hasUnsavedWork: () => this.#exportMenu.hasUnsavedWork || !this.#tagStore.isStored,
   });
   #pager = new Pager({
     fetchPage,
@@ -156,8 +158,8 @@ class App {
       this.#session = session;
       this.#form.setSources(sources);
       void this.#people.load();
-      void this.#tagStore
-        .open(session.user_id)
+      void loadLegacyUserIds(this.#logStore, session)
+        .then((legacyUserIds) => this.#tagStore.open(getOwnerId(session), legacyUserIds))
         .then(() => (getElement("open-review", HTMLButtonElement).disabled = false));
       renderCatalog(sources, (query) => {
         this.#form.setText(query);
@@ -360,7 +362,7 @@ class App {
           ...describeRepeats(this.#reviewSession),
         ];
     if (this.#catalogProblem && !screen?.problem) notices.unshift(describeProblem(this.#catalogProblem));
-    this.#noticeList.render([...notices, ...describeCheck(checks, sources)]);
+    this.#noticeList.render([...describeUnstoredTags(this.#tagStore), ...notices, ...describeCheck(checks, sources)]);
     this.#timeline.render(screen, this.#count);
     const { above, below } = listHints(screen, this.#walk, sources, this.#count, this.#people);
     this.#hints.render(above);

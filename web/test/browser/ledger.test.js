@@ -141,10 +141,11 @@ test("two tabs share a review in any order, and another user or query has its ow
   await readPages(tab, { sources: ["stable"], order: "oldest" }, 1);
   await user.clickButton("Check for new rows");
   await assertNewRows(user, rows.slice(50, 70));
+  await user.clickButton("Back to the results");
   await user.waitUntilRecorded();
   await checkWithoutNewRows(tab);
 
-  await tab.page.route("**/v1/session", (route) => route.fulfill({ json: { auth_mode: "none", user_id: "other" } }));
+  await tab.page.route("**/v1/session", (route) => route.fulfill({ json: { auth_mode: "oidc", user_id: "other" } }));
   await tab.clickButton("Check for new rows");
   await tab.waitForText(/Another user has signed in/);
   await tab.search("*");
@@ -213,6 +214,7 @@ test("a check can be stopped, and continues after a reload without losing a row 
   await user.waitForText("It has read 20 rows of the search again.");
   await user.clickButton("Show the new rows");
   await user.waitForText("New rows 1 to 20 of at least 20");
+  await user.clickButton("Back to the results");
   await user.clickButton("Pause the check");
   requests.length = 0;
   await user.clickButton("Continue the check");

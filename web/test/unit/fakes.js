@@ -79,3 +79,45 @@ export class FakeStorage {
     this.items.set(key, value);
   };
 }
+
+/** @typedef {import("../../static/assets/model/ledger/review.js").LogStore} LogStore */
+
+/** @implements {LogStore} */
+export class FakeLogStore {
+  isFull = false;
+  isPersistent = true;
+  #lastId;
+
+  /** @param {{id: number, name: string, value: object}[]} records */
+  constructor(records = []) {
+    this.records = records;
+    this.#lastId = records.at(-1)?.id ?? 0;
+  }
+
+  /** @type {LogStore["append"]} */
+  append = async (name, value) => {
+    if (this.isFull) return undefined;
+    this.records.push({ id: ++this.#lastId, name, value: structuredClone(value) });
+    return this.#lastId;
+  };
+  /** @type {LogStore["read"]} */
+  read = async (name, afterId) =>
+    structuredClone(this.records.filter((each) => each.name === name && each.id > afterId));
+  /** @type {LogStore["clear"]} */
+  clear = async (name) => (this.records = this.records.filter((record) => record.name !== name));
+  /** @type {LogStore["listNames"]} */
+  listNames = async (prefix) =>
+    [...new Set(this.records.map(({ name }) => name))].filter((name) => name.startsWith(prefix));
+  requestPersistence = async () => this.isPersistent;
+}
+
+/**
+ * Returns a function that gives an integer from 0 to below its argument.
+ * @param {number} seed
+ */
+export function createRandom(seed) {
+  return (/** @type {number} */ limit) => {
+    seed = (Math.imul(seed, 1664525) + 1013904223) >>> 0;
+    return Math.floor((seed / 2 ** 32) * limit);
+  };
+}

@@ -8,24 +8,13 @@ import { LedgerFileError, MAX_LEDGER_FILE_BYTES } from "../../static/assets/mode
 import { Ledger } from "../../static/assets/model/ledger/ledger.js";
 import { Pass } from "../../static/assets/model/ledger/pass.js";
 import { Review } from "../../static/assets/model/ledger/review.js";
-
-/** @returns {import("../../static/assets/model/ledger/review.js").LogStore} */
-function createStore() {
-  /** @type {{id: number, name: string, value: object}[]} */
-  let records = [];
-  let lastId = 0;
-  return {
-    append: async (name, value) => (records.push({ id: ++lastId, name, value: structuredClone(value) }), lastId),
-    read: async (name, afterId) => records.filter((record) => record.name === name && record.id > afterId),
-    clear: async (name) => (records = records.filter((record) => record.name !== name)),
-  };
-}
+import { FakeLogStore } from "./fakes.js";
 
 /**
  * @param {Api.Row[]} rows
  * @param {import("../../static/assets/model/ledger/review.js").LogStore} store
  */
-function createReview(rows, store = createStore(), userId = "dana", query = "zebra") {
+function createReview(rows, store = new FakeLogStore(), userId = "dana", query = "zebra") {
   const review = new Review(store, userId, query);
   review.recordRows(rows.map((row) => ({ ...review.ledger.identifyRow(row), row })));
   return review;
@@ -47,7 +36,7 @@ const PASSES = JSON.parse(
 for (const { name, stored, pass: rows, unsearched_sources = [], rescoped_sources = [], ...expected } of PASSES) {
   test(`a pass: ${name}`, async () => {
     for (const responses of [[rows], rows.map((row) => [row])]) {
-      const store = createStore();
+      const store = new FakeLogStore();
       const review = createReview(stored, store);
       for (const source of rescoped_sources) review.ledger.markRescoped(source);
       const pass = new Pass(review);
@@ -102,7 +91,7 @@ test("a million mails of 1,000 sources take at most 32 MB", (context) => {
 });
 
 test("two tabs add to one review, which is separate from those of other users and queries", async () => {
-  const store = createStore();
+  const store = new FakeLogStore();
   const tabs = [createReview(createRows("1", "2"), store), createReview(createRows("2", "3"), store)];
   const others = [createReview([], store, "lee"), createReview([], store, "dana", "heron")];
   for (const review of [...tabs, ...tabs, ...others]) await review.synchronize();
@@ -141,7 +130,7 @@ test("a foreign, truncated or altered ledger file is refused by name, and adds n
   for (const [content, reason] of /** @type {const} */ ([
     [await createReview(rows, undefined, "lee").formatFile(), /another user/],
     [await createReview(rows, undefined, "dana", "heron").formatFile(), /another query/],
-    [text.replace("ledger/1", "ledger/2"), /version/],
+    [text.replace("ledger/2", "ledger/3"), /version/],
     ["source,id\r\n", /not a ledger/],
     ["", /not a ledger/],
   ])) {

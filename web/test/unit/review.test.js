@@ -17,6 +17,8 @@ async function openTagStore(records = []) {
       append: async (_, value) => records.push({ id: records.length + 1, value: structuredClone(value) }),
       read: async (_, afterId) => records.slice(afterId),
       clear: async () => {},
+      listNames: async () => [],
+      requestPersistence: async () => true,
     },
     () => {},
   );

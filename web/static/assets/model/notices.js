@@ -24,7 +24,7 @@ import {
  *
  * @typedef {object} Notice
  * @property {"problem" | "waiting" | "progress" | "incomplete" | "deferred" | "changed" | "previous" | "export"
- *   | "start" | "repeats" | "value" | "limits" | "count" | "overlap" | "stale" | "unread" | "check"} id
+ *   | "start" | "repeats" | "value" | "limits" | "count" | "overlap" | "stale" | "unread" | "check" | "tags"} id
  * @property {"error" | "warning" | "info"} severity
  * @property {string} title
  * @property {string} text
@@ -54,6 +54,7 @@ const UNRETRYABLE_CODES = new Set([
   "request_too_large",
   "not_found",
   "export_too_large",
+  "export_failed",
 ]);
 
 /** @type {Action} */

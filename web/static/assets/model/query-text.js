@@ -8,6 +8,7 @@ const QUOTED_TEXT = new RegExp(
 const QUOTED_TEXT_OR_LINE_BREAK = new RegExp(String.raw`${QUOTED_TEXT.source}|[\t-\r\x85\u2028\u2029]`, "gs");
 /** The identifiers of the people of a search, which the server appends to its query. */
 const DEFINITIONS = / WITH \{"[^{]*\]\}$/;
+const QUERY_TOKEN = new RegExp(String.raw`(?:${QUOTED_TEXT.source}|[^\s(),])+|[(),]`, "gs");
 const DATE = String.raw`\d{4}-\d\d-\d\d`;
 const RANGE = new RegExp(String.raw`(?: time>=(${DATE}))?(?: time<=(${DATE}))?$`);
 
@@ -29,6 +30,19 @@ export function hasOpenQuote(text) {
 /** @param {string} text */
 export function removeQuotedText(text) {
   return text.replace(QUOTED_TEXT, "");
+}
+
+/**
+ * Returns a text that is equal for queries which differ only in letter case, in spaces, in an explicit AND, or in the
+ * identifiers of their people.
+ * @param {string} query
+ */
+export function normalizeQuery(query) {
+  const tokens = query.replace(DEFINITIONS, "").normalize().match(QUERY_TOKEN) ?? [];
+  return tokens
+    .filter((token) => token !== "AND")
+    .map((token) => (/^(?:OR|NOT)$/.test(token) ? token : token.toLowerCase().replace(/\s+/g, " ")))
+    .join(" ");
 }
 
 /**

@@ -96,6 +96,8 @@ export function openTokenDatabase(sessionStore) {
 export function openLogStore() {
   /** @type {Promise<IDBDatabase> | undefined} */
   let connection;
+  /** @type {Promise<boolean> | undefined} */
+  let persistence;
   const connect = async () => {
     const request = indexedDB.open(LEDGER_DATABASE_NAME);
     request.onupgradeneeded = () =>
@@ -111,7 +113,8 @@ export function openLogStore() {
   const runTransaction = (mode, runRequests) =>
     (connection ??= connect())
       .then((database) => runRequests(database.transaction(LOG_STORE_NAME, mode).objectStore(LOG_STORE_NAME)))
-      .catch(() => undefined);
+      // The browser closes a connection after some failures, so the next transaction opens another.
+      .catch(() => (connection = undefined));
   /**
    * @param {IDBObjectStore} store
    * @param {string} name
@@ -134,5 +137,14 @@ export function openLogStore() {
       })) ?? [],
     clear: (name) =>
       runTransaction("readwrite", async (store) => (await listIds(store, name)).forEach((id) => store.delete(id))),
+    listNames: async (prefix) =>
+      (await runTransaction("readonly", async (store) => {
+        const request = store.index("name").openKeyCursor(IDBKeyRange.bound(prefix, `${prefix}\uffff`), "nextunique");
+        const names = [];
+        for (let cursor; (cursor = await awaitRequest(request)); cursor.continue()) names.push(cursor.key);
+        return names;
+      })) ?? [],
+    // A page that is served without TLS has no navigator.storage.
+    requestPersistence: async () => (await (persistence ??= navigator.storage?.persist().catch(() => false))) ?? false,
   };
 }

@@ -111,7 +111,12 @@ export class ResultList {
    */
   #renderTags(option, { rows }) {
     const entries = rows.map((row) => this.#tagStore.getEntry(getReference(row)));
-    const text = [...new Set(entries.flatMap(({ tags, note }) => (note ? [...tags, "note"] : tags)))].join(", ");
+    const names = entries.flatMap(({ tags, note }) => (note ? [...tags, "note"] : tags));
+    const formatName = (/** @type {string} */ name) => {
+      const copyCount = names.filter((other) => other === name).length;
+      return copyCount < rows.length ? `${name} (${copyCount} of ${rows.length})` : name;
+    };
+    const text = [...new Set(names)].map(formatName).join(", ");
     const label = option.querySelector(".row-tags");
     if ((label?.textContent ?? "") === text) return;
     label?.remove();

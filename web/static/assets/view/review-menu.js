@@ -1,6 +1,8 @@
 import { formatFragment } from "../model/address.js";
 import { formatCount } from "../model/format.js";
-import { CONFLICT_TAG, parseReviewFile, readTextFile, ReviewFileError } from "../model/review-file.js";
+import { CONFLICT_TAG } from "../model/review-entry.js";
+import { parseReviewFile, readTextFile, ReviewFileError } from "../model/review-file.js";
+import { describeTagStorage } from "../model/review-notices.js";
 import { createElement, getElement, ignoreDoubleClick, saveFile } from "./dom.js";
 
 const CLEAR_LABEL = "Remove all tags and notes";
@@ -32,8 +34,7 @@ export class ReviewMenu {
 
   /** @param {string} text */
   #showStatus(text) {
-    const warning = "The browser cannot store the tags. Save the review before you close this tab.";
-    this.#status.textContent = text || (this.#store.isStored ? "" : warning);
+    this.#status.textContent = text || describeTagStorage(this.#store);
     this.#clearButton.textContent = CLEAR_LABEL;
     this.#renderTags();
   }
@@ -51,6 +52,7 @@ export class ReviewMenu {
         "With a note",
         entries.filter(({ note }) => note),
       ),
+      this.#createGroup("With notes that differ", this.#store.listCombinedNotes()),
     ];
     const rowCount = entries.filter(({ tags, note }) => tags.length > 0 || note).length;
     getElement("review-summary", HTMLElement).textContent = `Tags or notes on ${formatCount(rowCount, "row")}.`;
@@ -59,7 +61,7 @@ export class ReviewMenu {
 
   /**
    * @param {string} label
-   * @param {import("../model/review-file.js").ReviewEntry[]} entries
+   * @param {import("../model/review-entry.js").ReviewEntry[]} entries
    */
   #createGroup(label, entries) {
     if (entries.length === 0) return "";
@@ -75,7 +77,8 @@ export class ReviewMenu {
 
   async #saveFile() {
     saveFile(new Blob(await this.#store.formatFile()), "review.jsonl");
-    this.#store.isStored = true;
+    this.#store.recordSave();
+    this.#showStatus("");
   }
 
   async #loadFile() {
@@ -85,9 +88,13 @@ export class ReviewMenu {
       const changedCount = await this.#store.mergeFile(parseReviewFile(await readTextFile(file)));
       const conflictCount = this.#store.listEntries().filter(({ tags }) => tags.includes(CONFLICT_TAG)).length;
       const conflicts = `The reviews differ on ${formatCount(conflictCount, "row")}, tagged “${CONFLICT_TAG}”.`;
-      this.#showStatus(
-        `${file.name} has changed ${formatCount(changedCount, "row")}. ${conflictCount ? conflicts : ""}`,
-      );
+      const noteCount = this.#store.listCombinedNotes().length;
+      const sentences = [
+        `${file.name} has changed ${formatCount(changedCount, "row")}.`,
+        conflictCount > 0 && conflicts,
+        noteCount > 0 && `The notes differ on ${formatCount(noteCount, "row")}, and both are kept.`,
+      ];
+      this.#showStatus(sentences.filter(Boolean).join(" "));
     } catch (error) {
       if (!(error instanceof ReviewFileError)) throw error;
       this.#showStatus(`${error.message} Nothing was loaded.`);
@@ -101,7 +108,7 @@ export class ReviewMenu {
       this.#clearButton.textContent = "Remove them";
       return;
     }
-    await this.#store.clear();
-    this.#showStatus("The tags and notes are removed.");
+    const isCleared = await this.#store.clear();
+    this.#showStatus(isCleared ? "The tags and notes are removed." : "The browser cannot store the removal.");
   }
 }

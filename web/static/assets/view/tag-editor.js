@@ -1,3 +1,4 @@
+import { describeTagStorage } from "../model/review-notices.js";
 import { getReference } from "../model/row-marks.js";
 import { createElement } from "./dom.js";
 
@@ -14,8 +15,9 @@ export class TagEditor {
     maxLength: 60,
   });
   #note = createElement("textarea", { ariaLabel: "Note", placeholder: "Note", rows: 1, maxLength: MAX_NOTE_LENGTH });
+  #warning = createElement("small", { className: "tag-warning" });
   #form = createElement("form", {}, this.#newTag);
-  element = createElement("div", { className: "tag-editor" }, this.#buttons, this.#form, this.#note);
+  element = createElement("div", { className: "tag-editor" }, this.#buttons, this.#form, this.#note, this.#warning);
 
   /** @type {import("../model/address.js").RecordReference | undefined} */
   #reference;
@@ -23,6 +25,8 @@ export class TagEditor {
   #row;
   /** @type {ReturnType<typeof setTimeout> | undefined} Set while the note has text that the store lacks. */
   #noteTimer;
+  /** @type {import("../model/register.js").Clock} That of the stored note which #note showed last. */
+  #noteClock = {};
   #store;
 
   /** @param {import("../model/tag-store.js").TagStore} store */
@@ -41,14 +45,24 @@ export class TagEditor {
     for (const input of [this.#newTag, this.#note]) {
       input.onkeydown = ({ key }) => void (key === "Escape" && input.closest("article")?.focus());
     }
-    window.addEventListener("pagehide", () => this.#saveNote());
+    for (const type of ["blur", "beforeunload", "pagehide"]) window.addEventListener(type, () => this.#saveNote());
   }
 
   #saveNote() {
     if (this.#noteTimer === undefined) return;
     clearTimeout(this.#noteTimer);
     this.#noteTimer = undefined;
-    if (this.#reference) this.#store.setNote(this.#reference, this.#note.value);
+    if (!this.#reference) return;
+    this.#store.setNote(this.#reference, this.#note.value, this.#noteClock);
+    this.#showNote(this.#reference);
+  }
+
+  /** @param {import("../model/address.js").RecordReference} reference */
+  #showNote(reference) {
+    if (this.#noteTimer !== undefined) return;
+    const { note } = this.#store.getEntry(reference);
+    if (this.#note.value !== note) this.#note.value = note;
+    this.#noteClock = this.#store.getNoteClock(reference);
   }
 
   /** @param {Api.Row} row */
@@ -58,7 +72,8 @@ export class TagEditor {
     [this.#reference, this.#row] = [reference, row];
     const [entry, tags] = [this.#store.getEntry(reference), this.#store.listTags()];
     this.element.hidden = !this.#store.isOpen;
-    if (this.#noteTimer === undefined && this.#note.value !== (entry.note ?? "")) this.#note.value = entry.note ?? "";
+    this.#showNote(reference);
+    this.#warning.textContent = describeTagStorage(this.#store);
     // The buttons are kept, since one of them may have the focus.
     while (this.#buttons.children.length > tags.length) this.#buttons.lastElementChild?.remove();
     tags.forEach((tag, index) => {

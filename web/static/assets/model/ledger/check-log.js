@@ -10,13 +10,14 @@ import { FLAG_SEEN_IN_PASS } from "./identity.js";
  * @property {number} index
  * @property {number} ledgerRecordId The last record of the review's log when the check started.
  * @property {CheckPosition} position Where a later page load continues.
+ * @property {boolean} isLast True for the response that ended the check.
  * @property {import("./ledger.js").Batch[]} seenBatches
  * @property {string[]} partlyReadNames
  */
 
 /**
  * Lets a check continue after a reload or a restart of the browser. The content of a found row is never stored, so the
- * check continues at the first response with a row that has not been shown.
+ * check continues at the first response with a row that the user has not finished with.
  */
 export class CheckLog {
   responseCount = 0;
@@ -67,13 +68,16 @@ export class CheckLog {
       index: this.responseCount++,
       ledgerRecordId: this.#ledgerRecordId,
       position: this.#positions.get(firstIndex) ?? after,
-      seenBatches: this.#review.ledger.buildBatches(knownRows),
+      isLast: after.walk === "end",
+      seenBatches: this.#review.ledger.buildBatches(
+        knownRows.flatMap((row) => this.#review.ledger.listStoredEntries(row)),
+      ),
       partlyReadNames: [...pass.partlyReadNames],
     };
     void this.#review.store.append(this.#name, record);
   }
 
-  /** Returns the unfinished check, if the store has every one of its records and the review was not reset since. */
+  /** Returns the check that is unfinished or has unread rows, if the store has every one of its records and the review was not reset since. */
   async loadCheck() {
     const { store, logName, ledger } = this.#review;
     /** @type {CheckRecord[]} */
@@ -90,6 +94,6 @@ export class CheckLog {
       for (const { seenBatches } of records) ledger.mergeBatches(seenBatches, FLAG_SEEN_IN_PASS);
       for (const { value } of laterRecords) ledger.mergeBatches(value.batches, FLAG_SEEN_IN_PASS);
     };
-    return { position: last.position, restorePass };
+    return { position: last.position, hasEnded: last.isLast, restorePass };
   }
 }

@@ -11,11 +11,17 @@ export class CheckSession {
   check;
   /** False for the check that starts by itself on the last page. Only that page reports on it. */
   isRequested = false;
-  /** @type {Api.Row[][]} The found rows that were shown. The ledger has them, so no later check finds them. */
+  /** @type {Api.Row[][]} The found rows that were shown. */
   listedPages = [];
   /** @type {number | undefined} Set while an element of listedPages replaces the rows of the screen. */
   pageIndex;
 
+  /**
+   * The rows of the last element of listedPages, until the user leaves that page. Only then does the ledger get them, so
+   * that a reload or another search loses none.
+   * @type {import("./pass.js").FoundRow[]}
+   */
+  #unconfirmedRows = [];
   /** @type {Review | undefined} */
   #review;
   /** @type {Api.SearchRequest | undefined} */
@@ -25,6 +31,8 @@ export class CheckSession {
   #mayRunAutomatically = true;
   #isOnLastPage = false;
   #visitId = 0;
+  /** @type {string | undefined} */
+  #openRow;
   /** True while the user is still where they asked for the check. */
   #listsWhenFinished = false;
   #isRestoring = false;
@@ -60,7 +68,16 @@ export class CheckSession {
 
   /** The number of rows that check has found so far, listed or not. */
   countFoundRows() {
-    return this.listedPages.reduce((sum, rows) => sum + rows.length, this.check?.listFoundRows().length ?? 0);
+    return this.listedPages.reduce((sum, rows) => sum + rows.length, this.#listUnlistedRows().length);
+  }
+
+  #listUnlistedRows() {
+    return this.check?.listFoundRows().filter((found) => !this.#unconfirmedRows.includes(found)) ?? [];
+  }
+
+  /** Records the listed rows as seen, if they are on screen. */
+  #confirmListedRows() {
+    if (this.pageIndex === this.listedPages.length - 1) this.check?.recordRows(this.#unconfirmedRows.splice(0));
   }
 
   /**
@@ -71,8 +88,8 @@ export class CheckSession {
   followPager({ visitId, openRow }, review, request) {
     if (visitId !== this.#visitId)
       [this.#visitId, this.pageIndex, this.#listsWhenFinished] = [visitId, undefined, false];
-    if (openRow) this.#listsWhenFinished = false;
-    this.#request = request;
+    if (openRow && openRow !== this.#openRow) this.#listsWhenFinished = false;
+    [this.#request, this.#openRow] = [request, openRow];
     if (review === this.#review) return;
     this.#review = review;
     this.#setCheck(undefined, false);
@@ -98,6 +115,7 @@ export class CheckSession {
   /** Starts a check from the first row. */
   start() {
     if (!this.#review || !this.#request) return;
+    this.#confirmListedRows();
     const check = this.#createCheck(this.#review, this.#request, true);
     this.#setCheck(check, true);
     this.resume();
@@ -116,6 +134,7 @@ export class CheckSession {
   }
 
   discard() {
+    this.#confirmListedRows();
     this.check?.discard();
     this.#setCheck(undefined, false);
     this.#onChange();
@@ -124,7 +143,7 @@ export class CheckSession {
   /** @param {1 | -1} step */
   canMove(step) {
     const index = (this.pageIndex ?? -1) + step;
-    return index >= 0 && (index < this.listedPages.length || Boolean(this.check?.listFoundRows().length));
+    return index >= 0 && (index < this.listedPages.length || this.#listUnlistedRows().length > 0);
   }
 
   /**
@@ -133,11 +152,11 @@ export class CheckSession {
    */
   move(step) {
     if (!this.canMove(step) || !this.check) return;
-    this.pageIndex = (this.pageIndex ?? -1) + step;
+    this.#confirmListedRows();
+    [this.pageIndex, this.#listsWhenFinished] = [(this.pageIndex ?? -1) + step, false];
     if (this.pageIndex === this.listedPages.length) {
-      const foundRows = this.check.listFoundRows().slice(0, SCREEN_ROW_COUNT);
-      this.#review?.recordRows(foundRows, 0);
-      this.listedPages.push(foundRows.map(({ row }) => row));
+      this.#unconfirmedRows = this.#listUnlistedRows().slice(0, SCREEN_ROW_COUNT);
+      this.listedPages.push(this.#unconfirmedRows.map(({ row }) => row));
     }
     const hasCapacity = this.check.listFoundRows().length <= MAX_FOUND_ROW_COUNT / 2;
     if (this.check.status === "full" && hasCapacity) this.resume();
@@ -145,6 +164,7 @@ export class CheckSession {
   }
 
   closeList() {
+    this.#confirmListedRows();
     this.pageIndex = undefined;
     this.#onChange();
   }
@@ -177,7 +197,7 @@ export class CheckSession {
   #setCheck(check, isRequested) {
     this.check?.pause();
     [this.check, this.isRequested, this.#isRestoring, this.#mayRunAutomatically] = [check, isRequested, false, true];
-    [this.listedPages, this.pageIndex] = [[], undefined];
+    [this.listedPages, this.pageIndex, this.#unconfirmedRows] = [[], undefined, []];
   }
 
   /** @param {Check} check */

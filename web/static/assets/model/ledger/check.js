@@ -1,14 +1,13 @@
 import { getProblem, ProblemError } from "../client.js";
 import { isPermanentFailure, listSourceNames } from "../source-failures.js";
+import { getOwnerId } from "../storage-owner.js";
 import { CheckLog } from "./check-log.js";
 import { Pass } from "./pass.js";
+import { hasOutage, isLastingRefusal, listFieldSources, listUnwalkedNames } from "./second-walk.js";
 
 const PAGE_SIZE = 1000;
 /** The check holds the content of the rows that it has found, so it pauses until the user has seen some of them. */
 export const MAX_FOUND_ROW_COUNT = 1000;
-/** The refusals that say that sources cannot serve the second walk, unless one of them has an outage. */
-const REFUSAL_CODES = new Set(["invalid_request", "invalid_query", "token_budget_exceeded", "source_failed"]);
-const OUTAGE_CODES = new Set(["timeout", "unreachable", "rate_limited"]);
 
 /**
  * @typedef {Pick<typeof import("../client.js"), "fetchPage" | "fetchExplanation" | "fetchSources" | "fetchSession">} CheckClient
@@ -17,8 +16,9 @@ const OUTAGE_CODES = new Set(["timeout", "unreachable", "rate_limited"]);
  * @property {string} startTime
  * @property {number} rowCount The rows that were read.
  * @property {string[]} selectedNames
- * @property {string[]} unreadNames The selected sources that the first walk does not read to their end.
- * @property {string[]} secondWalkNames
+ * @property {string[]} unreadNames The selected sources that a walk does not read to their end.
+ * @property {string[]} secondWalkNames The sources that still need a second walk.
+ * @property {number} [groupSize] How many of them the present walk reads, if a token has no space for all.
  * @property {"first" | "second" | "end"} walk
  * @property {string} [token] Continues that walk.
  */
@@ -38,6 +38,8 @@ export class Check {
   result;
   /** @type {CheckPosition | undefined} */
   position;
+  /** True if an earlier page load has run the check to its end, but the user had not read all of its rows. */
+  hasUnreadList = false;
   /** @type {Pass | undefined} */
   #pass;
   /** @type {Api.SourceInfo[]} */
@@ -81,6 +83,7 @@ export class Check {
     const stored = await this.#log.loadCheck();
     if (!stored || signal.aborted) return false;
     [this.#pass, this.position] = [new Pass(this.#review), stored.position];
+    this.hasUnreadList = stored.hasEnded;
     stored.restorePass(this.#pass);
     return true;
   }
@@ -107,6 +110,7 @@ export class Check {
     const { signal } = (this.#abortController = new AbortController());
     const failures = this.problem?.sources ?? [];
     [this.status, this.problem, this.#changes] = ["running", undefined, changes];
+    this.hasUnreadList = false;
     this.#onChange();
     const outcome = await this.#readSearch(signal, failures).catch(getProblem);
     if (signal.aborted) return;
@@ -135,15 +139,24 @@ export class Check {
     await this.#review.synchronize();
     if (signal.aborted) return "paused";
     this.result = pass.finish(this.position.selectedNames, this.position.unreadNames);
-    this.#log.clear();
+    if (this.listFoundRows().length === 0) this.#log.clear();
     return "done";
+  }
+
+  /**
+   * Adds found rows to the ledger. Until it has all of them, a later page load can list the others again.
+   * @param {import("./pass.js").FoundRow[]} foundRows
+   */
+  recordRows(foundRows) {
+    this.#review.recordRows(foundRows, 0);
+    if (this.status === "done" && this.listFoundRows().length === 0) this.#log.clear();
   }
 
   /** The user, the sources and the ledger may all have changed, since the page was loaded or since the last run. */
   async #loadContext() {
     const review = this.#review;
     const [session, sources] = await Promise.all([this.#client.fetchSession(), this.#client.fetchSources()]);
-    if (session.user_id !== review.userId) {
+    if (getOwnerId(session) !== review.userId) {
       throw new ProblemError({ code: "invalid_request", detail: "Another user has signed in. Reload the page." });
     }
     review.setSources((this.#sources = sources));
@@ -187,16 +200,13 @@ export class Check {
   }
 
   /** @param {CheckPosition} position */
-  #listWalkSources({ walk, selectedNames, unreadNames, secondWalkNames }) {
-    const isSecondWalkSource = (/** @type {string} */ name) =>
-      secondWalkNames.includes(name) && this.#sources.some((info) => info.name === name && info.sortable);
-    return selectedNames.filter(
-      (name) => !unreadNames.includes(name) && (walk === "first" || isSecondWalkSource(name)),
-    );
+  #listWalkSources({ walk, selectedNames, unreadNames, secondWalkNames, groupSize }) {
+    const names = walk === "first" ? selectedNames : secondWalkNames.slice(0, groupSize);
+    return names.filter((name) => !unreadNames.includes(name));
   }
 
   /**
-   * Returns the next page of a walk, or undefined if that walk has no source or its sources cannot serve it.
+   * Returns the next page of a walk, the lasting refusal of a second walk, or undefined if the walk has no source.
    * @param {CheckPosition} position
    * @param {AbortSignal} signal
    */
@@ -204,17 +214,55 @@ export class Check {
     const { token, walk } = position;
     const sources = this.#listWalkSources(position);
     if (sources.length === 0) return undefined;
+    const sendRequest = (/** @type {Api.SearchRequest} */ request) =>
+      this.#client.fetchPage({ page_size: PAGE_SIZE, ...request, allow_incomplete: true }, signal).catch(getProblem);
     /** @type {Api.SearchRequest} */
     const start = {
       query: this.#request.query,
       sources,
       ...(walk === "second" && { order: "oldest", read_mode: "sequential" }),
     };
-    const request = { ...(token ? { page_token: token, ...this.#changes } : start), allow_incomplete: true };
-    const result = await this.#client.fetchPage({ ...request, page_size: PAGE_SIZE }, signal).catch(getProblem);
-    if ("rows" in result) return result;
-    if (walk === "second" && REFUSAL_CODES.has(result.code) && !hasOutage(result.sources)) return undefined;
+    let result = await sendRequest(token ? { page_token: token, ...this.#changes } : start);
+    // A query is invalid unless some selected source has each of its fields, so such sources are selected and dropped.
+    if (!token && "code" in result && result.code === "invalid_query") {
+      const drop_sources = this.#listFieldSourceNames(sources);
+      result = await sendRequest({ ...start, sources: [...sources, ...drop_sources], page_size: 1 });
+      // Only a request with a token can drop a source.
+      if ("rows" in result) result = await sendRequest({ page_token: result.page_token, drop_sources });
+    }
+    if ("rows" in result || (walk === "second" && isLastingRefusal(result))) return result;
     throw new ProblemError(result);
+  }
+
+  /** @param {string[]} groupNames */
+  #listFieldSourceNames(groupNames) {
+    const selected = this.#sources.filter(({ name }) => this.#request.sources?.includes(name) ?? true);
+    const group = selected.filter(({ name }) => groupNames.includes(name));
+    return listFieldSources(group, selected).map(({ name }) => name);
+  }
+
+  /**
+   * Returns the position after the last response of a walk.
+   * @param {CheckPosition} position
+   * @param {Api.Page | Api.Problem | undefined} response
+   * @returns {CheckPosition}
+   */
+  #finishWalk(position, response) {
+    const { walk, token, unreadNames, secondWalkNames, groupSize = secondWalkNames.length } = position;
+    const isTooLarge = !token && response && "code" in response && response.code === "token_budget_exceeded";
+    if (isTooLarge && groupSize > 1) return { ...position, groupSize: groupSize >> 1 };
+    const isSecond = walk === "second";
+    const unwalkedNames = isSecond && response ? listUnwalkedNames(this.#listWalkSources(position), response) : [];
+    const remainingNames = isSecond
+      ? secondWalkNames.slice(groupSize)
+      : secondWalkNames.filter((name) => !this.#sources.some((info) => info.name === name && !info.sortable));
+    return {
+      ...position,
+      token: undefined,
+      unreadNames: [...unreadNames, ...unwalkedNames],
+      secondWalkNames: remainingNames,
+      walk: remainingNames.length > 0 ? "second" : "end",
+    };
   }
 
   /**
@@ -225,12 +273,13 @@ export class Check {
   async #readPage(pass, position, signal) {
     const { drop_sources = [] } = this.#changes;
     const next = { ...position, unreadNames: [...new Set([...position.unreadNames, ...drop_sources])] };
-    const page = await this.#fetchPage(next, signal);
+    const response = await this.#fetchPage(next, signal);
     if (signal.aborted) return;
+    const page = response && "rows" in response ? response : undefined;
     const { token, failures } = findContinuation(position, page);
     this.#changes = {};
-    this.position = { ...next, ...(page && this.#describeProgress(next, page, !token)), token };
-    if (!token) this.position.walk = position.walk === "first" ? "second" : "end";
+    const progress = { ...next, ...(page && this.#describeProgress(next, page, !token)) };
+    this.position = token ? { ...progress, token } : this.#finishWalk(progress, response);
     const knownRows = pass.compareRows(page?.rows ?? [], this.#log.responseCount);
     const firstIndex = Math.min(
       ...[this.listFoundRows(), pass.heldRows].map(([row]) => row?.responseIndex ?? Infinity),
@@ -272,9 +321,4 @@ function findContinuation({ walk }, page) {
 /** @param {Api.SourceFailure} failure */
 function isBlocking(failure) {
   return failure.code !== "dropped" && (failure.code === "source_reconfigured" || !isPermanentFailure(failure));
-}
-
-/** @param {Api.SourceFailure[]} failures */
-function hasOutage(failures = []) {
-  return failures.some(({ code }) => OUTAGE_CODES.has(code));
 }

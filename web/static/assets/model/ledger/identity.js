@@ -16,10 +16,10 @@ const FLAG_LACKS_HEADER = 32;
 /** The other flags describe the present page load. */
 export const STORED_FLAGS = FLAG_HAS_MESSAGE_ID | FLAG_MOVED_AWAY | FLAG_FIRST_SHOWN_MARKED;
 
-/** With the mailbox, these identify a message. They are few, since releases differ in how they decode others. */
+/** These identify a message. They are few, since releases differ in how they decode others. */
 const HEADER_FIELDS = ["message_id", "time"];
 const FALLBACK_HEADER_FIELDS = ["time", "from", "subject"];
-/** These distinguish messages with equal headers. A move changes none of them. */
+/** With the mailbox, these distinguish messages with equal headers. A move changes none of them. */
 const MESSAGE_CONTENT_FIELDS = ["from", "subject", "to", "cc", "text", "attachments"];
 
 /**
@@ -41,15 +41,18 @@ function hashValues(seed, values) {
  * Returns the ledger's entry for row.
  * @param {string} salt Hexadecimal, and unknown to the sources.
  * @param {Api.Row} row
+ * @param {boolean} isLegacy True for the entry of version 0.7.0, whose header hash includes the mailbox.
  */
-export function buildEntry(salt, { id, fields }) {
+export function buildEntry(salt, { id, fields }, isLegacy = false) {
   const digest = hashText(salt + id);
   const [first, second, third] = [0, 8, 16].map((start) => Number.parseInt(digest.slice(start, start + 8), 16));
   const seed = Number.parseInt(salt.slice(0, 8), 16);
   const uidValidity = typeof fields.uid_validity === "number" ? fields.uid_validity : 0;
   const listValues = (/** @type {string[]} */ names) => names.map((name) => fields[name] ?? "");
-  const mailbox = [fields.custodian].flat()[0] ?? "";
-  const header = [mailbox, ...listValues(fields.message_id ? HEADER_FIELDS : FALLBACK_HEADER_FIELDS)];
+  // The custodian is a setting, so it only pairs moves, and does not decide whether a mail is the one that its id had.
+  const mailbox = [[fields.custodian].flat()[0] ?? ""];
+  const [headerMailbox, contentMailbox] = isLegacy ? [mailbox, []] : [[], mailbox];
+  const header = [...headerMailbox, ...listValues(fields.message_id ? HEADER_FIELDS : FALLBACK_HEADER_FIELDS)];
   const names = uidValidity || fields.message_id ? MESSAGE_CONTENT_FIELDS : Object.keys(fields).sort();
   const lacksHeader = !fields.message_id && [fields.unsearched_fields].flat().includes("subject");
   return Uint32Array.of(
@@ -58,7 +61,7 @@ export function buildEntry(salt, { id, fields }) {
     (third << FLAG_BIT_COUNT) | (fields.message_id ? FLAG_HAS_MESSAGE_ID : 0) | (lacksHeader ? FLAG_LACKS_HEADER : 0),
     uidValidity,
     hashValues(seed, header),
-    hashValues(seed, [names, listValues(names)]),
+    hashValues(seed, [names, listValues(names), ...contentMailbox]),
   );
 }
 
@@ -72,23 +75,25 @@ export function buildEntry(salt, { id, fields }) {
 export function isSameRow(left, right, isRescoped) {
   const [leftValidity, rightValidity] = [left[UID_VALIDITY_WORD], right[UID_VALIDITY_WORD]];
   const haveValidity = leftValidity !== 0 && rightValidity !== 0;
-  const haveMessageId = (left[FLAGS_WORD] & right[FLAGS_WORD] & FLAG_HAS_MESSAGE_ID) !== 0;
   const isSameHeader = left[HEADER_WORD] === right[HEADER_WORD];
   if (haveValidity && leftValidity !== rightValidity) return false;
-  if (isRescoped) return isSameHeader && (haveMessageId || left[CONTENT_WORD] === right[CONTENT_WORD]);
+  if (isRescoped) return isSameHeader && (rightValidity !== 0 || left[CONTENT_WORD] === right[CONTENT_WORD]);
   if (leftValidity === 0 && rightValidity === 0) return true;
   // A server can withhold a header for a while, and a folder that is restored from a backup reuses its UIDs.
   return (haveValidity && (right[FLAGS_WORD] & FLAG_LACKS_HEADER) !== 0) || isSameHeader;
 }
 
 /**
- * Reports whether row stands for a folder, a mailbox, a directory, a partition or indexes whose rows the source has not served.
+ * Reports whether row stands for others that its source has not served: an IMAP folder or mailbox, a directory, a
+ * partition of a REST source, or the indexes of an OpenSearch source.
  * @param {Api.Row} row
  */
 export function isRefusedContainer(row) {
   const [parts, withheldNames] = [listUnsearchableParts(row), [row.fields.unsearched_fields ?? []].flat()];
-  if (parts.length === 0 || row.fields.uid_validity) return false;
-  const folderPattern = withheldNames.length > 0 ? /^(?:folder|mailbox): / : /^(?:folder|mailbox): refused/;
+  if (parts.length === 0 || row.fields.uid_validity !== undefined) return false;
+  const isFolder = parts.some(
+    (part) => /^(?:folder|mailbox): refused/.test(part) || (withheldNames.length > 0 && part.startsWith("folder: ")),
+  );
   const isDirectory = withheldNames.includes("key") && withheldNames.includes("size");
-  return isDirectory || parts.some((part) => folderPattern.test(part)) || /^\(unread\)$|unsearchable$/.test(row.id);
+  return isFolder || isDirectory || row.id === "(unread)" || row.id.endsWith("unsearchable");
 }

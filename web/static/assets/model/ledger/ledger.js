@@ -13,9 +13,11 @@ import {
 import { buildEntry, FLAG_MOVED_AWAY, FLAG_SEEN_IN_PASS, isSameRow, STORED_FLAGS } from "./identity.js";
 
 /**
- * @typedef {{source: string, entry: Uint32Array}} Identity
+ * @typedef {{source: string, entry: Uint32Array, legacyEntries?: Uint32Array[]}} Identity legacyEntries describe the
+ *   row under the salts of the adopted ledgers.
  * @typedef {{source: string, scopes: string[], words: Uint32Array}} Batch Entries of one source, as they are stored.
- * @typedef {{name: string, index: number, scopes: Set<string>}} LedgerSource scopes holds hashes.
+ * @typedef {{name: string, index: number, scopes: Set<string>, isRescoped: boolean}} LedgerSource scopes holds hashes. Those
+ *   under a legacy salt start with that salt and a colon, and differ from the others also for an equal scope.
  */
 
 const UNSTORED_FLAGS = (2 ** FLAG_BIT_COUNT - 1) & ~STORED_FLAGS;
@@ -23,6 +25,19 @@ const UNSTORED_FLAGS = (2 ** FLAG_BIT_COUNT - 1) & ~STORED_FLAGS;
 /** @param {Identity} identity */
 export function isMail({ entry }) {
   return entry[UID_VALIDITY_WORD] !== 0;
+}
+
+/**
+ * @param {string} salt
+ * @param {string} hash
+ */
+export function formatLegacyScope(salt, hash) {
+  return `${salt}:${hash}`;
+}
+
+/** @param {Identity} identity */
+function listEntries({ entry, legacyEntries = [] }) {
+  return [entry, ...legacyEntries];
 }
 
 /** @param {Identity} identity */
@@ -37,6 +52,8 @@ function formatFingerprint({ source, entry }) {
 export class Ledger {
   /** The number of entries with FLAG_MOVED_AWAY. */
   movedCount = 0;
+  /** @type {Set<string>} The salts of the ledgers of version 0.7.0 whose entries this one has. No hash can be converted. */
+  legacySalts = new Set();
   #table = new EntryTable();
   /** @type {Map<string, LedgerSource>} */
   #sources = new Map();
@@ -56,7 +73,8 @@ export class Ledger {
    * @returns {Identity}
    */
   identifyRow(row) {
-    return { source: row.source, entry: buildEntry(this.#salt, row) };
+    const legacyEntries = [...this.legacySalts].map((salt) => buildEntry(salt, row, true));
+    return { source: row.source, entry: buildEntry(this.#salt, row), legacyEntries };
   }
 
   /**
@@ -65,18 +83,32 @@ export class Ledger {
    */
   recordScopes(sources) {
     for (const { name, scope, scope_stale } of sources) {
-      if (scope && !scope_stale) this.#getSource(name).scopes.add(hashValue([this.#salt, normalizeScope(scope)]));
+      if (!scope || scope_stale) continue;
+      const hashScope = (/** @type {string} */ salt) => hashValue([salt, normalizeScope(scope)]);
+      const legacyHashes = [...this.legacySalts].map((salt) => formatLegacyScope(salt, hashScope(salt)));
+      this.#addScopes(name, [hashScope(this.#salt), ...legacyHashes]);
     }
+  }
+
+  /**
+   * @param {string} sourceName
+   * @param {string[]} hashes
+   */
+  #addScopes(sourceName, hashes) {
+    const source = this.#getSource(sourceName);
+    for (const hash of hashes) source.scopes.add(hash);
+    const salts = new Set([...source.scopes].map((hash) => hash.slice(0, hash.indexOf(":") + 1)));
+    source.isRescoped = salts.size < source.scopes.size;
   }
 
   /** @param {string} sourceName A source that was reconfigured, although its scope may not show it. */
   markRescoped(sourceName) {
-    this.#getSource(sourceName).scopes.add("before").add("after");
+    this.#addScopes(sourceName, ["before", "after"]);
   }
 
   /** @param {string} sourceName */
   isRescoped(sourceName) {
-    return this.#getSource(sourceName).scopes.size > 1;
+    return this.#getSource(sourceName).isRescoped;
   }
 
   /**
@@ -90,6 +122,15 @@ export class Ledger {
   /** @param {Identity} identity */
   hasRow(identity) {
     return this.#findEntries(identity).length > 0;
+  }
+
+  /**
+   * Returns the stored entries of a row, under whichever salt.
+   * @param {Identity} identity
+   * @returns {Identity[]}
+   */
+  listStoredEntries(identity) {
+    return this.#findEntries(identity).map((entry) => ({ source: identity.source, entry }));
   }
 
   /**
@@ -139,7 +180,7 @@ export class Ledger {
   /** @param {Batch[]} batches */
   mergeBatches(batches, flags = 0) {
     for (const { source, scopes, words } of batches) {
-      for (const scope of scopes) this.#getSource(source).scopes.add(scope);
+      this.#addScopes(source, scopes);
       for (let start = 0; start < words.length; start += ENTRY_WORD_COUNT) {
         this.addRow({ source, entry: words.subarray(start, start + ENTRY_WORD_COUNT) }, flags);
       }
@@ -174,15 +215,17 @@ export class Ledger {
   pairWithUnseenRows(mails) {
     /** @type {Map<string, Mail[]>} */
     const waiting = new Map();
-    for (const mail of mails)
-      waiting.set(formatFingerprint(mail), [...(waiting.get(formatFingerprint(mail)) ?? []), mail]);
-    const headers = new Set(mails.map(({ entry }) => entry[HEADER_WORD]));
+    for (const mail of mails) {
+      for (const key of listEntries(mail).map((entry) => formatFingerprint({ source: mail.source, entry })))
+        waiting.set(key, [...(waiting.get(key) ?? []), mail]);
+    }
+    const headers = new Set(mails.flatMap(listEntries).map((entry) => entry[HEADER_WORD]));
     const pairs = new Map();
     if (mails.length === 0) return pairs;
     const isCandidate = (/** @type {number} */ index) =>
       this.#isUnseen(index) && headers.has(this.#table.getWord(index, HEADER_WORD));
     for (const unseen of this.#iterateEntries(isCandidate)) {
-      const mail = waiting.get(formatFingerprint(unseen))?.shift();
+      const mail = waiting.get(formatFingerprint(unseen))?.find((each) => !pairs.has(each));
       if (mail) pairs.set(mail, unseen);
     }
     return pairs;
@@ -216,9 +259,11 @@ export class Ledger {
   }
 
   /** @param {Identity} identity */
-  #findEntries({ source, entry }) {
-    const { index, scopes } = this.#getSource(source);
-    return this.#table.findEntries(index, entry).filter((stored) => isSameRow(stored, entry, scopes.size > 1));
+  #findEntries(identity) {
+    const { index, isRescoped } = this.#getSource(identity.source);
+    return listEntries(identity).flatMap((entry) =>
+      this.#table.findEntries(index, entry).filter((stored) => isSameRow(stored, entry, isRescoped)),
+    );
   }
 
   /** @param {string} name */
@@ -226,7 +271,7 @@ export class Ledger {
     let source = this.#sources.get(name);
     if (!source) {
       if (this.#sources.size === MAX_SOURCE_COUNT) throw new RangeError(`source count exceeds ${MAX_SOURCE_COUNT}`);
-      source = { name, index: this.#sources.size, scopes: new Set() };
+      source = { name, index: this.#sources.size, scopes: new Set(), isRescoped: false };
       this.#sources.set(name, source);
     }
     return source;

@@ -12,6 +12,16 @@ import { buildSourceActions, listRestartable } from "../source-failures.js";
 const CLOSE = { kind: "close_check", label: "Close" };
 /** @type {Action} */
 const SEARCH_AGAIN = { kind: "first_page", label: "Search again" };
+/** @type {Action} */
+const SIGN_IN = { kind: "sign_in", label: "Sign in" };
+/** @type {Notice} */
+const UNREAD_LIST_NOTICE = {
+  id: "unread",
+  severity: "warning",
+  title: "The last check found new rows",
+  text: "You have not finished their list.",
+  actions: [{ kind: "resume_check", label: "Show the new rows" }, CLOSE],
+};
 
 /**
  * @param {import("./review-session.js").ReviewSession} session
@@ -41,6 +51,7 @@ export function describeRepeats(session) {
 export function describeCheck(session, sources) {
   const check = session.reportedCheck;
   if (!check) return [];
+  if (check.hasUnreadList) return [UNREAD_LIST_NOTICE];
   return [describeFindings(session, check), describeCheckProgress(session, check, sources)].flatMap(
     (notice) => notice ?? [],
   );
@@ -121,6 +132,7 @@ function describeCheckProgress(session, { status, position, problem }, sources) 
     text: problem && failures.length === 0 ? `${progress} ${problem.detail}` : progress,
     failures,
     actions: [
+      ...(problem?.code === "unauthenticated" ? [SIGN_IN] : []),
       { kind: "resume_check", label: "Continue the check" },
       ...buildSourceActions("restart_in_check", listRestartable(failures, sources)),
       ...buildSourceActions("drop_in_check", position ? failures : []),

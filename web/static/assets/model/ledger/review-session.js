@@ -1,4 +1,5 @@
 import { getProblem } from "../client.js";
+import { getOwnerId, loadLegacyUserIds } from "../storage-owner.js";
 import { FLAG_SEEN_IN_WALK } from "./identity.js";
 import { formatVisitKey, PageVisit } from "./page-visit.js";
 import { Review } from "./review.js";
@@ -63,8 +64,7 @@ export class ReviewSession {
     this.isOpening = true;
     // Another user may have signed in through another tab.
     const session = await this.#client.fetchSession().catch(getProblem);
-    const review = "user_id" in session ? this.#getReview(session.user_id, query) : undefined;
-    await review?.synchronize();
+    const review = "user_id" in session ? await this.#loadReview(session, query) : undefined;
     if (walkId !== this.#walkId) return;
     [this.review, this.isOpening] = [review, false];
     review?.setSources(this.#sources);
@@ -154,12 +154,14 @@ export class ReviewSession {
   }
 
   /**
-   * @param {string} userId
+   * @param {Api.Session} session
    * @param {string} query
    */
-  #getReview(userId, query) {
-    const last = this.#lastReview;
-    return (this.#lastReview =
-      last?.userId === userId && last.query === query ? last : new Review(this.#store, userId, query));
+  async #loadReview(session, query) {
+    const created = new Review(this.#store, getOwnerId(session), query);
+    const review = this.#lastReview?.logName === created.logName ? this.#lastReview : (this.#lastReview = created);
+    await review.synchronize();
+    await review.adoptLegacyLogs(await loadLegacyUserIds(this.#store, session), query);
+    return review;
   }
 }

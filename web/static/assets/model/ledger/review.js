@@ -1,8 +1,8 @@
-import { hashText } from "../sha256.js";
 import { FLAGS_WORD } from "./entry-table.js";
 import { FLAG_FIRST_SHOWN_MARKED, FLAG_SEEN_IN_WALK } from "./identity.js";
 import { formatLedgerFile, readLedgerFile } from "./ledger-file.js";
-import { Ledger } from "./ledger.js";
+import { formatLegacyScope, Ledger } from "./ledger.js";
+import { buildReviewKey } from "./review-key.js";
 
 /**
  * @typedef {import("./ledger.js").Batch} Batch
@@ -12,7 +12,17 @@ import { Ledger } from "./ledger.js";
  * @property {(name: string, value: object) => Promise<number | undefined>} append Gives the record's id, unless it fails.
  * @property {(name: string, afterId: number) => Promise<{id: number, value: any}[]>} read In the order of the ids.
  * @property {(name: string) => Promise<unknown>} clear
+ * @property {(prefix: string) => Promise<string[]>} listNames Those of the lists that have records.
+ * @property {() => Promise<boolean>} requestPersistence Reports whether the browser exempts the store from eviction.
  */
+
+/**
+ * @param {Batch[]} batches Those of a ledger of version 0.7.0.
+ * @param {string} salt
+ */
+function convertLegacyBatches(batches, salt) {
+  return batches.map((batch) => ({ ...batch, scopes: batch.scopes.map((hash) => formatLegacyScope(salt, hash)) }));
+}
 
 /**
  * The rows that one user has been shown for one query, in any order, from any sources and in any tab. The store holds
@@ -29,22 +39,21 @@ export class Review {
   #lastOperation = Promise.resolve();
   /** @type {Api.SourceInfo[]} */
   #sources = [];
-  #owner;
+  /** @type {import("./review-key.js").ReviewKey[]} */
+  #legacyKeys = [];
+  #key;
 
   /**
    * @param {LogStore} store
-   * @param {string} userId
+   * @param {string} userId The result of getOwnerId.
    * @param {string} query As the server has understood it.
    */
   constructor(store, userId, query) {
-    const computeHash = (/** @type {string[]} */ ...values) => hashText(JSON.stringify(values)).slice(0, 32);
     this.store = store;
     this.userId = userId;
-    this.query = query;
-    this.logName = computeHash("log", userId, query);
-    // A random salt would keep the ledgers of two browsers from merging.
-    this.salt = computeHash("salt", userId, query);
-    this.#owner = { user: computeHash("user", userId), search: computeHash("search", userId, query) };
+    this.#key = buildReviewKey(userId, query);
+    this.logName = this.#key.logName;
+    this.salt = this.#key.salt;
     this.ledger = new Ledger(this.salt);
   }
 
@@ -65,9 +74,45 @@ export class Review {
         this.lastRecordId = id;
         if (this.#ownRecordIds.delete(id)) continue;
         if (value.isReset) this.#resetLedger();
-        this.ledger.mergeBatches(value.batches);
+        this.#mergeBatches(value.batches, value.legacySalts);
       }
     });
+  }
+
+  /**
+   * @param {Batch[]} batches
+   * @param {string[]} legacySalts Those that some of their entries have.
+   */
+  #mergeBatches(batches, legacySalts = []) {
+    for (const salt of legacySalts) this.ledger.legacySalts.add(salt);
+    if (legacySalts.length > 0) this.ledger.recordScopes(this.#sources);
+    this.ledger.mergeBatches(batches);
+  }
+
+  /**
+   * Moves the ledgers that version 0.7.0 has stored for this review into its log.
+   * @param {string[]} userIds
+   * @param {string} query As the server has understood it.
+   */
+  async adoptLegacyLogs(userIds, query) {
+    this.#legacyKeys = userIds.map((userId) => buildReviewKey(userId, query, true));
+    for (const { logName, salt } of this.#legacyKeys) {
+      const records = await this.store.read(logName, 0);
+      const currentRecords = records.slice(
+        Math.max(
+          0,
+          records.findLastIndex(({ value }) => value.isReset),
+        ),
+      );
+      if (records.length === 0) continue;
+      const batches = convertLegacyBatches(
+        currentRecords.flatMap(({ value }) => value.batches),
+        salt,
+      );
+      this.#mergeBatches(batches, [salt]);
+      await this.storeBatches(batches);
+      if (this.isStored) await this.store.clear(logName);
+    }
   }
 
   /**
@@ -87,9 +132,10 @@ export class Review {
   storeBatches(batches, isReset = false) {
     return this.#enqueue(async () => {
       if (isReset) await this.store.clear(this.logName);
-      const id = await this.store.append(this.logName, { batches, isReset });
+      const id = await this.store.append(this.logName, { batches, isReset, legacySalts: [...this.ledger.legacySalts] });
       if (id) this.#ownRecordIds.add(id);
       else this.isStored = false;
+      void this.store.requestPersistence();
     });
   }
 
@@ -102,7 +148,7 @@ export class Review {
 
   async formatFile() {
     await this.synchronize();
-    return formatLedgerFile(this.#owner, this.ledger.buildBatches());
+    return formatLedgerFile(this.#key, this.ledger.buildBatches(), [...this.ledger.legacySalts]);
   }
 
   /**
@@ -110,9 +156,10 @@ export class Review {
    * @param {Parameters<typeof readLedgerFile>[0]} file
    */
   async loadFile(file) {
-    const batches = await readLedgerFile(file, this.#owner);
+    const { key, ...content } = await readLedgerFile(file, [this.#key, ...this.#legacyKeys]);
+    const batches = key.isLegacy ? convertLegacyBatches(content.batches, key.salt) : content.batches;
     const initialCount = this.countRows();
-    this.ledger.mergeBatches(batches);
+    this.#mergeBatches(batches, key.isLegacy ? [key.salt] : content.legacySalts);
     const addedCount = this.countRows() - initialCount;
     await this.storeBatches(batches);
     return addedCount;

@@ -1,0 +1,50 @@
+// The rules of a check's second walk. internal/ledger/second_walk.go has the same ones.
+
+/** The refusals that say that sources cannot serve the second walk, unless one of them has an outage. */
+const REFUSAL_CODES = new Set(["invalid_request", "invalid_query", "token_budget_exceeded", "source_failed"]);
+const OUTAGE_CODES = new Set(["timeout", "unreachable", "rate_limited"]);
+/** These identify a source whose cursors cannot reach its end, so that ranges are its only access path. */
+const RESULT_CAP_DETAILS = ["as under a result cap", "response.max_results is "];
+
+/** @param {Api.SourceFailure[]} failures */
+export function hasOutage(failures = []) {
+  return failures.some(({ code }) => OUTAGE_CODES.has(code));
+}
+
+/**
+ * Reports whether a retry would not get past problem, so that the check ends without the sources that it concerns.
+ * @param {Api.Problem} problem
+ */
+export function isLastingRefusal({ code, sources }) {
+  return REFUSAL_CODES.has(code) && !hasOutage(sources);
+}
+
+/**
+ * Returns those of otherSources that together have each field which the sources of group lack.
+ * @param {Api.SourceInfo[]} group
+ * @param {Api.SourceInfo[]} otherSources
+ */
+export function listFieldSources(group, otherSources) {
+  const listFields = (/** @type {Api.SourceInfo} */ { fields }) =>
+    Object.entries(fields).map(([name, { type }]) => `${type} ${name}`);
+  const coveredFields = new Set(group.flatMap(listFields));
+  return otherSources.filter((source) => {
+    const earlierCount = coveredFields.size;
+    for (const field of listFields(source)) coveredFields.add(field);
+    return coveredFields.size > earlierCount;
+  });
+}
+
+/**
+ * Returns those of sourceNames that the last response of their walk does not prove to be read to their end.
+ * @param {string[]} sourceNames
+ * @param {Api.Page | Api.Problem} response
+ */
+export function listUnwalkedNames(sourceNames, response) {
+  const isPage = "rows" in response;
+  const failures = isPage ? [...response.unavailable_sources, ...(response.skipped_sources ?? [])] : response.sources;
+  return sourceNames.filter((name) => {
+    const failure = failures?.find(({ source }) => source === name);
+    return failure ? !RESULT_CAP_DETAILS.some((detail) => failure.detail.includes(detail)) : !isPage;
+  });
+}

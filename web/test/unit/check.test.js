@@ -1,0 +1,116 @@
+// What a check for new rows may claim, and when its rows count as seen.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ProblemError } from "../../static/assets/model/client.js";
+import { CheckSession } from "../../static/assets/model/ledger/check-session.js";
+import { describeCheck } from "../../static/assets/model/ledger/notices.js";
+import { Review } from "../../static/assets/model/ledger/review.js";
+import { FakeLogStore, listIds, waitUntilIdle } from "./fakes.js";
+
+const HIDDEN_ROW = { source: "a", id: "hidden", fields: {} };
+const SOURCES = [
+  ...["a", "b", "c"].map((name) => ({ name, type: "native", sortable: true, fields: { text: { type: "text" } } })),
+  { name: "share", type: "directory", sortable: true, fields: { name: { type: "text" } } },
+];
+
+/** @typedef {(request: Api.SearchRequest) => Partial<Api.Page> | Api.Problem | Promise<Partial<Api.Page>>} Respond */
+
+/**
+ * @param {Respond} respond
+ * @param {Api.Row[]} shownRows
+ */
+async function startCheck(respond, shownRows = []) {
+  /** @type {any} */
+  const client = {
+    fetchSession: async () => ({ auth_mode: "oidc", user_id: "dana" }),
+    fetchSources: async () => SOURCES,
+    fetchExplanation: async () => ({ sources: SOURCES.map(({ name }) => ({ source: name, searched: true })) }),
+    fetchPage: async (/** @type {Api.SearchRequest} */ request) => {
+      const response = await respond(request);
+      if ("code" in response) throw new ProblemError(response);
+      return { rows: [], stop_reason: "end", unavailable_sources: [], ...response };
+    },
+  };
+  const review = new Review(new FakeLogStore(), "dana", "zebra");
+  review.recordRows(shownRows.map((row) => ({ ...review.ledger.identifyRow(row), row })));
+  const session = new CheckSession(client, () => {});
+  session.followPager(/** @type {any} */ ({ visitId: 0 }), review, { query: "zebra" });
+  session.start();
+  await waitUntilIdle();
+  return { session, review };
+}
+
+/** @param {Respond} respond Answers the second walk. The first one has no rows. */
+async function runSecondWalk(respond) {
+  const { session } = await startCheck((request) => (request.read_mode ? respond(request) : {}));
+  return [session.countFoundRows(), session.check?.result?.uncheckedNames];
+}
+
+test("the second walk reads its sources in groups that fit in a token", async () => {
+  /** @type {Respond} */
+  const respond = ({ sources = [] }) =>
+    sources.length > 1
+      ? { code: "token_budget_exceeded", detail: "" }
+      : { rows: [{ ...HIDDEN_ROW, source: sources[0] }] };
+  assert.deepEqual(await runSecondWalk(respond), [3, []]);
+});
+
+test("a source without a whole second walk is unchecked, unless its results are capped", async () => {
+  for (const code of ["invalid_request", "invalid_query", "token_budget_exceeded", "source_failed"])
+    assert.deepEqual(await runSecondWalk(() => ({ code, detail: "" })), [0, ["a", "b", "c"]]);
+  const unavailable_sources = [
+    { source: "a", code: "authentication_failed", detail: "" },
+    { source: "b", code: "invalid_response", detail: "response.max_results is 1000" },
+  ];
+  assert.deepEqual(await runSecondWalk(() => ({ stop_reason: "unavailable", unavailable_sources })), [0, ["a"]]);
+});
+
+test("a check whose session has expired offers to sign in", async () => {
+  const { session } = await startCheck(() => ({ code: "unauthenticated", detail: "" }));
+  assert.equal(describeCheck(session, [])[0].actions[0].kind, "sign_in");
+});
+
+test("the files of a refused directory are not gone", async () => {
+  const fields = { unsearchable_parts: ["directory: refused"], unsearched_fields: ["key", "size"] };
+  const shownRows = [{ source: "share", id: "legal/1.txt", fields: {} }];
+  const { session } = await startCheck(() => ({ rows: [{ source: "share", id: "legal/", fields }] }), shownRows);
+  assert.deepEqual(session.check?.result, { goneCounts: new Map(), movedCount: 0, uncheckedNames: ["share"] });
+});
+
+test("a mail whose custodian setting has changed is neither new nor gone", async () => {
+  const mail = { source: "a", id: "1", fields: { uid_validity: 7, message_id: "1@x", custodian: "dana@x" } };
+  const { session } = await startCheck(
+    () => ({ rows: [{ ...mail, fields: { ...mail.fields, custodian: "dana" } }] }),
+    [mail],
+  );
+  assert.deepEqual([session.countFoundRows(), session.check?.result?.goneCounts], [0, new Map()]);
+});
+
+test("the end of a check turns no page, and a page of new rows is seen once the user leaves it", async () => {
+  let finishSecondWalk = () => {};
+  const rows = listIds(0, 120).map((id) => ({ ...HIDDEN_ROW, id }));
+  const { session, review } = await startCheck(({ read_mode }) =>
+    read_mode ? new Promise((resolve) => (finishSecondWalk = () => resolve({}))) : { rows },
+  );
+  session.move(1);
+  finishSecondWalk();
+  await waitUntilIdle();
+  assert.deepEqual([session.check?.status, session.pageIndex, review.countRows()], ["done", 0, 0]);
+  session.move(1);
+  assert.deepEqual([session.listedRows?.[0].id, session.countFoundRows(), review.countRows()], ["50", 120, 50]);
+  session.closeList();
+  assert.equal(review.countRows(), 100);
+});
+
+test("a harmless change of a query keeps its ledger, and another query has its own", () => {
+  const getLogName = (/** @type {string} */ query) => new Review(new FakeLogStore(), "dana", query).logName;
+  const expected = getLogName('person:dana (fee OR "big deal") WITH {"dana":["a@x"]}');
+  for (const query of [
+    'Person:Dana  AND ( Fee OR "Big  deal" )',
+    'person:dana (fee OR "big deal") WITH {"dana":["a@x","b@x"]}',
+  ])
+    assert.equal(getLogName(query), expected, query);
+  for (const query of ['person:dana (fee or "big deal")', 'person:dana (fee OR "big AND deal")', "person:dana"])
+    assert.notEqual(getLogName(query), expected, query);
+});

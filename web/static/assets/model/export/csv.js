@@ -7,8 +7,11 @@ const MAX_SAMPLED_FIELD_COUNT = 200;
 const RESERVED_NAME = /^(?:source|late|may_repeat|other_fields)$|^fields\./;
 /** The start of a formula, also after what a spreadsheet may trim, or a character that needs the same escape. */
 const NEEDS_APOSTROPHE = /^(?:'|\p{Cc}|[\p{White_Space}\p{C}]*[=+\-@＝＋－＠])/u;
-/** The start of a formula within a text, where a spreadsheet with another separator than the comma starts a cell. */
-const INNER_FORMULA = /([;|\t\r\n][\p{Z}\p{C}"]*)('*[=+\-@＝＋－＠])|( "*)('*=[^ ;|\t\r\n])/gu;
+/**
+ * The start of a formula within a text, where a spreadsheet with another separator than the comma starts a cell. It also
+ * matches a run of separators without a formula, so that no run is scanned twice.
+ */
+const INNER_FORMULA = /([;|\t\r\n][\p{Z}\p{C}"]*)('*[=+\-@＝＋－＠])?|( "*)('*=[^ ;|\t\r\n])/gu;
 
 /** @typedef {{row: Api.Row, json: string}} ExportedRow A row, and its text as the server wrote it. */
 
@@ -17,7 +20,9 @@ const INNER_FORMULA = /([;|\t\r\n][\p{Z}\p{C}"]*)('*[=+\-@＝＋－＠])|( "*)('
  * @param {string} text
  */
 export function formatTextCell(text) {
-  const escaped = text.replace(INNER_FORMULA, "$1$3'$2$4");
+  const escaped = text.replace(INNER_FORMULA, (match, separators, formula, space, spacedFormula) =>
+    (formula ?? spacedFormula) ? `${separators ?? space}'${formula ?? spacedFormula}` : match,
+  );
   return `"${NEEDS_APOSTROPHE.test(escaped) ? "'" : ""}${escaped.replaceAll('"', '""')}"`;
 }
 

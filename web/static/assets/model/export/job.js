@@ -72,6 +72,8 @@ export class ExportJob {
   #omittedNames = [];
   /** @type {import("./manifest.js").ExportRecord["operators"]} */
   #operators = [];
+  /** @type {ProblemError | undefined} Set after an exception, when the output and the ledger may disagree. It is final. */
+  #fatalError;
   /** @type {CsvEncoder | undefined} */
   #csvEncoder;
   #abortController = new AbortController();
@@ -119,7 +121,7 @@ export class ExportJob {
     this.#onChange();
     for (let attemptCount = 1; this.status === "running" && !signal.aborted; attemptCount++) {
       const token = this.#token;
-      const problem = await this.#runAttempt(signal).catch(getProblem);
+      const problem = await this.#runAttempt(signal).catch((error) => this.#classifyError(error).problem);
       if (this.#token !== token) attemptCount = 1;
       if (!problem) this.status = "done";
       else if (isTransient(problem) && attemptCount < MAX_ATTEMPT_COUNT && reserveRetry(problem))
@@ -127,6 +129,13 @@ export class ExportJob {
       else [this.status, this.problem] = ["failed", problem];
     }
     this.#onChange();
+  }
+
+  /** @param {unknown} error */
+  #classifyError(error) {
+    if (error instanceof ProblemError) return error;
+    const detail = `The browser could not write the file (${error instanceof Error ? error.name : "Error"}). Run fedsearch export.`;
+    return (this.#fatalError ??= new ProblemError({ code: "export_failed", detail }));
   }
 
   /** An id of a reconfigured source may name another record than it did. */
@@ -190,6 +199,7 @@ export class ExportJob {
 
   /** @param {AbortSignal} signal */
   async #runAttempt(signal) {
+    if (this.#fatalError) throw this.#fatalError;
     this.#pendingRows = [];
     if (!this.#endLine) {
       await this.#recordOperator();
@@ -205,6 +215,7 @@ export class ExportJob {
     const explanations =
       this.#endLine.summary?.sources ?? (await this.#client.fetchExplanation(this.#buildRequest(), signal)).sources;
     const { settings, output, statistics } = this;
+    await output.verifyParts();
     this.result = buildManifest({
       settings,
       output,
@@ -232,8 +243,20 @@ export class ExportJob {
 
   /** @param {string} text */
   #readLine(text) {
-    /** @type {Api.ExportLine} */
+    // A line that is no JSON has changed nothing, so the stream is retried like a cut one.
     const line = JSON.parse(text);
+    try {
+      this.#applyLine(line, text);
+    } catch (error) {
+      throw this.#classifyError(error);
+    }
+  }
+
+  /**
+   * @param {Api.ExportLine} line
+   * @param {string} text
+   */
+  #applyLine(line, text) {
     if (line.error) throw new ProblemError(line.error);
     this.#recordRemarks(line.summary ?? line);
     if (line.row) {

@@ -31,6 +31,11 @@ export class OutputFile {
     return this;
   }
 
+  /** Rejects if the browser has refused a part, which shows only when the part is read. */
+  async verifyParts() {
+    for (const part of this.#parts) await part.slice(-1).arrayBuffer();
+  }
+
   /** Returns the members that identify the file in a manifest. Nothing may be appended afterwards. */
   describe() {
     this.#digest ??= this.#hash.finish();

@@ -205,6 +205,9 @@ func formatIndexedEquality(searched field, predicates []*query.Predicate) string
 		}
 		for _, text := range spellings {
 			literals = append(literals, searched.formatCollatedLiteral(text))
+			if searched.hasSecondDecoding && hasNonASCII(text) {
+				literals = append(literals, searched.formatCollatedLiteral(encodeAgain(text)))
+			}
 		}
 	}
 	return searched.quoteName() + " IN (" + strings.Join(literals, ", ") + ")"

@@ -57,7 +57,7 @@ func FuzzValue(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value []byte) {
 		for _, typeName := range []string{"json", "set", "blob", "text", "date", "double"} {
 			for _, fieldType := range []query.FieldType{0, query.Keyword, query.Number, query.Time} {
-				converted := field{store.TableMember{Name: "a", FieldType: fieldType}, column{typeName: typeName}}
+				converted := field{TableMember: store.TableMember{Name: "a", FieldType: fieldType}, column: column{typeName: typeName}}
 				var builder store.RowBuilder
 				builder.AddMember("a", converted.convertValue(value, &builder))
 				require.NoError(t, builder.BuildRow("1", new(record.Record)))

@@ -98,7 +98,9 @@ func (r *rowReader) readRow(values [][]byte) error {
 		if value, isOverlong := values[3+2*index], values[4+2*index]; string(isOverlong) == "1" {
 			r.builder.AddOverlongMember(each.Name)
 		} else {
-			r.builder.AddMember(each.Name, each.convertValue(value, &r.builder))
+			converted := each.convertValue(value, &r.builder)
+			r.builder.AddMember(each.Name, converted)
+			r.addSecondDecodings(each, converted)
 		}
 	}
 	if err := r.builder.BuildRow(key.ID, &r.row.Record); err != nil {

@@ -72,7 +72,7 @@ func (f *filterFormatter) formatSearch(searched field, predicates []*query.Predi
 		return equality
 	}
 	f.needsScan = true
-	if searched.isBinary() {
+	if searched.isBinary() || searched.hasExactFloat || searched.hasBooleanWord {
 		return searched.quoteName() + " IS NOT NULL"
 	}
 	value := searched.formatText()
@@ -120,6 +120,9 @@ func (f *filterFormatter) listExceptions(searched field, predicates []*query.Pre
 	isUnusual := "NOT " + f.formatRegexpMatch(value, "^")
 	if searched.FieldType == query.Text {
 		isUnusual += " OR " + f.formatRegexpMatch(value, unusualExpression)
+	}
+	if searched.hasSecondDecoding {
+		isUnusual += " OR " + f.formatRegexpMatch(value, doubleEncodingExpression)
 	}
 	return append(conditions, fmt.Sprintf("LENGTH(%s) > CHAR_LENGTH(%[1]s) AND (%s)", value, isUnusual))
 }

@@ -34,6 +34,7 @@ type pageQuery struct {
 }
 
 func newPageQuery(t *table, request source.PageRequest, after *keyset.Key, ids []string) *pageQuery {
+	t = t.selectReadings(request)
 	q := &pageQuery{table: t, request: request, after: after, ids: ids, timeValue: "NULL"}
 	q.condition = t.splitFilter(request.Filter)
 	if q.condition.hasOmittedComparison {
@@ -136,7 +137,7 @@ func (q *pageQuery) formatOutputs() string {
 	outputs := []string{q.formatIDText(), "CONVERT(" + q.timeValue + " USING utf8mb4)", weight}
 	for _, each := range q.selected {
 		isOverlong := fmt.Sprintf("LENGTH(%s) > %d", each.quoteName(), q.capabilities.MaxRowBytes)
-		outputs = append(outputs, fmt.Sprintf("IF(%s, NULL, %s)", isOverlong, each.formatText()), isOverlong)
+		outputs = append(outputs, fmt.Sprintf("IF(%s, NULL, %s)", isOverlong, each.formatOutput()), isOverlong)
 	}
 	return strings.Join(outputs, ", ")
 }

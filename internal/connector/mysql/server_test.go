@@ -50,6 +50,7 @@ func TestMariaDB(t *testing.T) {
 		"SortKeys": f.testSortKeys, "Values": f.testValues, "Failures": f.testFailures, "TableChange": f.testTableChange,
 		"HardTexts": f.testHardTexts, "SilentHost": f.testSilentHost, "TruncatedSorts": f.testTruncatedSorts,
 		"DisorderIsRefused": f.testDisorderIsRefused, "Collations": f.testCollations, "RecursiveView": f.testRecursiveView,
+		"CutValues": f.testCutValues, "Floats": f.testFloats, "Booleans": f.testBooleans, "DoubleEncoding": f.testDoubleEncoding,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -27,7 +27,7 @@ import (
 // configureSession overrides each setting of the server that would change the text of a value, the meaning of a
 // statement, or the number or the order of its rows. Only MariaDB runs the comment with M, and only MySQL that with a version.
 const configureSession = `SET NAMES utf8mb4; SET time_zone = '+00:00', sql_mode = 'ALLOW_INVALID_DATES', autocommit = 1,
-sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_auto_is_null = 0,
+sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_auto_is_null = 0, group_concat_max_len = 1073741824, sql_notes = 0,
 max_sort_length = %d, sort_buffer_size = CAST(GREATEST(@@sort_buffer_size, %d) AS UNSIGNED)
 /*M! , default_regex_flags = '', max_recursive_iterations = 4294967295, max_statement_time = %.3f */
 /*!80000 , cte_max_recursion_depth = 4294967295, max_execution_time = %d */;
@@ -132,7 +132,7 @@ func (s *session) execute(ctx context.Context, statements string, readers ...row
 	if s.mustBeWritable {
 		statements, readers = "SELECT @@global.read_only LIMIT 1; "+statements, append([]rowFunction{requireWritable}, readers...)
 	}
-	statements += "; SHOW FULL COLUMNS FROM " + quoteTableName(s.connector.options.Table)
+	statements += "; SHOW WARNINGS; SHOW FULL COLUMNS FROM " + quoteTableName(s.connector.options.Table)
 	rows, err := s.connection.(driver.QueryerContext).QueryContext(ctx, statements, nil)
 	if err != nil {
 		return false, classifyError(err)
@@ -142,7 +142,7 @@ func (s *session) execute(ctx context.Context, statements string, readers ...row
 		columns = append(columns, parseColumn(values))
 		return nil
 	}
-	for index, read := range append(readers, readColumn) {
+	for index, read := range append(readers, requireHarmlessWarning, readColumn) {
 		if index > 0 {
 			if err := rows.(driver.RowsNextResultSet).NextResultSet(); err != nil {
 				return false, classifyError(err)

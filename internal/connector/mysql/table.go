@@ -115,6 +115,8 @@ func (c column) formatCollatedLiteral(text string) string {
 type field struct {
 	store.TableMember
 	column
+	// These are set by selectReadings.
+	hasExactFloat, hasBooleanWord, hasSecondDecoding bool
 }
 
 // table is the description of the table for one session.
@@ -141,7 +143,7 @@ func (c *connector) buildTable(columns []column, isMariaDB bool) (*table, error)
 	}
 	t.id = findColumn(c.options.IDColumn)
 	for _, member := range c.members {
-		t.fields = append(t.fields, field{member, findColumn(member.ColumnName)})
+		t.fields = append(t.fields, field{TableMember: member, column: findColumn(member.ColumnName)})
 	}
 	if err != nil {
 		return nil, err

@@ -21,6 +21,9 @@ func (f field) convertValue(value []byte, builder *store.RowBuilder) []byte {
 	if value == nil {
 		return null
 	}
+	if f.hasExactFloat {
+		value = selectFloatText(value)
+	}
 	isJSON := f.mayHoldJSON() && json.Valid(value)
 	if isJSON && f.FieldType == 0 {
 		return slices.Clone(value)
@@ -31,6 +34,11 @@ func (f field) convertValue(value []byte, builder *store.RowBuilder) []byte {
 		elements, isArray = listScalars(value)
 	case isArray:
 		elements = bytes.FieldsFunc(value, func(character rune) bool { return character == ',' })
+	}
+	for _, element := range elements {
+		if spellings := f.listOtherSpellings(element); spellings != nil {
+			elements, isArray = append(elements, spellings...), true
+		}
 	}
 	var unreadable [][]byte
 	for index, element := range elements {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
@@ -26,6 +27,8 @@ type member struct {
 type RowBuilder struct {
 	// MaxRowBytes, if positive, is the length beyond which a row loses its longest members.
 	MaxRowBytes int
+	// Readings is the member query.ReadingsMember of the next row.
+	Readings match.Readings
 
 	builder           record.Builder
 	withheldNames     []string
@@ -67,6 +70,7 @@ func (b *RowBuilder) BuildRow(id string, target *record.Record) error {
 		b.unsearchableParts = b.unsearchableParts[:0]
 		b.withheldNames = b.withheldNames[:0]
 		clear(b.unparsedValues)
+		b.Readings = nil
 	}()
 	if err := b.joinValidMembers(id, target); err != nil || b.MaxRowBytes == 0 {
 		return err
@@ -106,6 +110,9 @@ func (b *RowBuilder) joinMembers(id string, members []member, target *record.Rec
 			return errors.New("an unparsed value is not JSON")
 		}
 		b.builder.AddJSON(query.UnparsedValuesMember, value)
+	}
+	if readings := b.Readings.Encode(); readings != nil {
+		b.builder.AddJSON(query.ReadingsMember, readings)
 	}
 	return b.builder.Finish(target)
 }

@@ -27,6 +27,12 @@ func (b *RowBuilder) withholdLongMembers(id string, target *record.Record) error
 		}
 		return len(candidate.value)
 	}
+	if len(target.JSON) > b.MaxRowBytes && len(b.Readings) > 0 {
+		b.Readings = b.Readings.DropPassages()
+		if err := b.joinMembers(id, b.members, target); err != nil {
+			return err
+		}
+	}
 	for len(target.JSON) > b.MaxRowBytes && len(b.members) > 0 {
 		longest := slices.MaxFunc(b.members, func(left, right member) int { return cmp.Compare(measureMember(left), measureMember(right)) })
 		if measureMember(longest) == 0 {

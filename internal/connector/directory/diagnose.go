@@ -17,7 +17,7 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) (finding
 	if err != nil {
 		return []source.Finding{{IsFault: true, Message: err.Error()}}
 	}
-	if len(completed.Contents) == 1 && completed.Contents[0].RefusalReason != "" {
+	if len(completed.Contents) == 1 && completed.Contents[0].RefusalReason == reasonEmptyRoot {
 		return []source.Finding{{Message: "the directory is empty, so every search lists it as unsearchable; mount its share, or else add any entry to it"}}
 	}
 	if len(completed.Contents) == 0 {
@@ -30,7 +30,7 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) (finding
 		}
 		if file, err := c.openFile(ctx, listed.Key); err == nil {
 			file.discard()
-		} else if listed.IsRefusedDirectory || errors.Is(err, fs.ErrPermission) {
+		} else if listed.IsRefusedDirectory || errors.As(err, new(*fs.PathError)) {
 			deniedCount++
 		}
 	}

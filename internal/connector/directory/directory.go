@@ -40,6 +40,8 @@ type connector struct {
 	rootPath    string
 	environment source.Environment
 	accesses    *semaphore.Weighted
+	// lstat is replaced by tests, since no local file system has the failures of a share.
+	lstat func(*os.Root, string) (fs.FileInfo, error)
 }
 
 // Open returns the connector of a source of type directory.
@@ -53,7 +55,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	}
 	c := &connector{
 		options: decoded, rootPath: settings.ResolvePath(decoded.Path),
-		environment: environment, accesses: semaphore.NewWeighted(maxAccessCount),
+		environment: environment, accesses: semaphore.NewWeighted(maxAccessCount), lstat: (*os.Root).Lstat,
 	}
 	var err error
 	c.Reader, err = objectstore.NewReader(settings, environment, c, objectstore.Options{

@@ -14,6 +14,8 @@ import (
 // A root without any entry may be the mount point of a share that is not mounted, so it is no evidence that a file does not exist.
 // Neither its device nor its file system tells the two apart behind a bind mount.
 
+const reasonEmptyRoot = "empty, so its share may not be mounted"
+
 var errEmptyRoot = source.Errorf(api.SourceUnreachable, "the directory of path is empty; mount its share, or else add any entry to it")
 
 // requireEntry returns errEmptyRoot if root has no entry.
@@ -42,7 +44,7 @@ func (w *walk) checkEmptyListing(root *os.Root) error {
 		return err
 	}
 	if w.request.After == "" {
-		w.Contents = []objectstore.Object{{Key: key, IsRefusedDirectory: true, RefusalReason: "empty, so its share may not be mounted"}}
+		w.Contents = []objectstore.Object{{Key: key, IsRefusedDirectory: true, RefusalReason: reasonEmptyRoot}}
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ import (
 const reasonDenied extract.Reason = "access denied"
 
 // statFile returns fs.ErrNotExist unless key is that of a row: the path of a regular file that passes no link.
-func statFile(root *os.Root, key string) (info fs.FileInfo, err error) {
+func (c *connector) statFile(root *os.Root, key string) (info fs.FileInfo, err error) {
 	filePath := decodeKey(key)
 	if encodeKey(filePath) != key || !fs.ValidPath(key) || strings.Count(key, "/") > maxDirectoryDepth {
 		return nil, fs.ErrNotExist
@@ -31,10 +31,8 @@ func statFile(root *os.Root, key string) (info fs.FileInfo, err error) {
 		if index < len(filePath) && filePath[index] != '/' {
 			continue
 		}
-		info, err = root.Lstat(filePath[:index])
+		info, err = c.statEntry(root, filePath[:index])
 		switch {
-		case isAbsent(err):
-			return nil, fs.ErrNotExist
 		case err != nil:
 			return nil, err
 		case index < len(filePath) && !info.IsDir(), index == len(filePath) && !info.Mode().IsRegular():
@@ -46,7 +44,7 @@ func statFile(root *os.Root, key string) (info fs.FileInfo, err error) {
 
 func (c *connector) FindObject(ctx context.Context, key string) (*objectstore.Object, error) {
 	return accessRoot(ctx, c, func(root *os.Root) (*objectstore.Object, error) {
-		switch info, err := statFile(root, key); {
+		switch info, err := c.statFile(root, key); {
 		case errors.Is(err, fs.ErrNotExist):
 			return nil, requireEntry(root)
 		case err != nil:
@@ -65,46 +63,54 @@ type openedFile struct {
 
 func (f openedFile) discard() { _ = f.Close() } // The file was only read.
 
-// openFile returns source.ErrRecordNotFound, fs.ErrPermission, or an error of the source.
+// openFile returns source.ErrRecordNotFound, an error of the source, or one for classifyFileFailure.
 func (c *connector) openFile(ctx context.Context, key string) (openedFile, error) {
-	opened, err := accessRoot(ctx, c, func(root *os.Root) (openedFile, error) {
-		if _, err := statFile(root, key); errors.Is(err, fs.ErrNotExist) {
-			return openedFile{}, cmp.Or(requireEntry(root), err)
+	return accessRoot(ctx, c, func(root *os.Root) (openedFile, error) {
+		if _, err := c.statFile(root, key); errors.Is(err, fs.ErrNotExist) {
+			return openedFile{}, cmp.Or(requireEntry(root), source.ErrRecordNotFound)
 		} else if err != nil {
 			return openedFile{}, err
 		}
 		// A named pipe that has replaced the file since must not block.
 		file, err := root.OpenFile(decodeKey(key), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		if err != nil {
+			if _, statErr := c.statFile(root, key); errors.Is(statErr, fs.ErrNotExist) {
+				err = cmp.Or(requireEntry(root), source.ErrRecordNotFound)
+			}
 			return openedFile{}, err
 		}
 		info, err := file.Stat()
 		if err == nil && !info.Mode().IsRegular() {
-			err = fs.ErrNotExist
+			err = source.ErrRecordNotFound
 		}
 		if err != nil {
 			return openedFile{}, errors.Join(err, file.Close())
 		}
 		return openedFile{file, newObject(key, info)}, nil
 	}, openedFile.discard)
-	switch {
-	case err == nil || errors.As(err, new(*source.Error)):
-		return opened, err
-	case errors.Is(err, fs.ErrNotExist):
-		return opened, source.ErrRecordNotFound
-	case errors.Is(err, fs.ErrPermission):
-		return opened, fs.ErrPermission
-	default:
-		return opened, newAccessError(err)
+}
+
+// classifyFileFailure is classifyEntryFailure for an error of openFile or readContent.
+func (c *connector) classifyFileFailure(ctx context.Context, err error) (extract.Reason, error) {
+	if !errors.As(err, new(*fs.PathError)) {
+		return "", err
 	}
+	return accessRoot(ctx, c, func(root *os.Root) (extract.Reason, error) { return classifyEntryFailure(root, err) }, nil)
+}
+
+// newContentError returns the failure of a request for the original of a file that has failed with err.
+func (c *connector) newContentError(ctx context.Context, err error) error {
+	reason, err := c.classifyFileFailure(ctx, err)
+	if err != nil {
+		return err
+	}
+	return source.Errorf(api.SourceInvalidResponse, "the file system does not serve this file: %s", reason)
 }
 
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	file, err := c.openFile(ctx, id)
-	if errors.Is(err, fs.ErrPermission) {
-		return nil, source.Errorf(api.SourceInvalidResponse, "the file system does not serve this file: %s", reasonDenied)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, c.newContentError(ctx, err)
 	}
 	return &source.Content{
 		Body:     source.MonitorBody(ctx, &contentReader{ctx: ctx, c: c, file: file, remainingBytes: file.object.Size}),
@@ -127,7 +133,9 @@ func (r *contentReader) Read(buffer []byte) (int, error) {
 	}
 	requestedBytes := min(int64(len(buffer)), r.remainingBytes)
 	content, err := r.c.readContent(r.ctx, r.file, requestedBytes)
-	if err == nil && int64(len(content)) < requestedBytes {
+	if err != nil {
+		err = r.c.newContentError(r.ctx, err)
+	} else if int64(len(content)) < requestedBytes {
 		err = source.Errorf(api.SourceChanged, "the file was truncated while it was read")
 	}
 	r.remainingBytes -= int64(len(content))
@@ -142,7 +150,7 @@ func (c *connector) readContent(ctx context.Context, file openedFile, byteCount 
 		content := make([]byte, byteCount)
 		readBytes, err := io.ReadFull(source.MonitorBody(ctx, file), content)
 		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, newAccessError(err)
+			return nil, err
 		}
 		return content[:readBytes], nil
 	}, nil)
@@ -169,13 +177,18 @@ func (d downloader) DownloadListed(ctx context.Context, listed *objectstore.Obje
 		return nil, newTimeoutError()
 	}
 	file, err := d.openFile(ctx, listed.Key)
-	if errors.Is(err, fs.ErrPermission) {
-		return &objectstore.Download{Reason: reasonDenied, IsWithheld: true}, nil
-	} else if err != nil {
+	if err == nil {
+		defer file.discard()
+		var received *objectstore.Download
+		if received, err = d.readFile(ctx, file); err == nil {
+			return received, nil
+		}
+	}
+	reason, err := d.classifyFileFailure(ctx, err)
+	if err != nil {
 		return nil, err
 	}
-	defer file.discard()
-	return d.readFile(ctx, file)
+	return &objectstore.Download{Reason: reason, IsWithheld: true}, nil
 }
 
 func (d downloader) readFile(ctx context.Context, file openedFile) (*objectstore.Download, error) {

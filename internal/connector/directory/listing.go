@@ -27,9 +27,13 @@ var errListingFull = errors.New("the listing has MaxCount objects")
 // walk builds one listing.
 type walk struct {
 	ctx     context.Context
+	owner   *connector
+	root    *os.Root
 	request objectstore.ListRequest
 	objectstore.Listing
 	linkCount int
+	// failureByKey holds the errors of the entries whose type is unknown, by their keys as directories.
+	failureByKey map[string]error
 }
 
 func (c *connector) ListObjects(
@@ -50,9 +54,11 @@ func (c *connector) runWalk(ctx context.Context, request objectstore.ListRequest
 		return nil, newTimeoutError()
 	}
 	return accessRoot(ctx, c, func(root *os.Root) (*walk, error) {
-		w := &walk{ctx: ctx, request: request}
+		w := &walk{ctx: ctx, owner: c, root: root, request: request, failureByKey: map[string]error{}}
 		err := w.listDirectory(root, "")
-		if w.IsTruncated = errors.Is(err, errListingFull); err != nil && !w.IsTruncated {
+		if w.IsTruncated = errors.Is(err, errListingFull); errors.As(err, new(*source.Error)) {
+			return nil, err
+		} else if err != nil && !w.IsTruncated {
 			return nil, newAccessError(err)
 		}
 		if len(w.Contents) == 0 && !w.IsTruncated {
@@ -114,16 +120,15 @@ func (w *walk) listDirectory(directory *os.Root, directoryKey string) error {
 // addEntry adds the entry called name if it is a regular file. A link is no row: if its target is below the root, that
 // is one.
 func (w *walk) addEntry(directory *os.Root, directoryKey, name string) (isDirectory bool, _ error) {
-	info, err := directory.Lstat(decodeKey(name))
+	info, err := w.owner.statEntry(directory, decodeKey(name))
 	source.GetMonitor(w.ctx).RecordProgress()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return false, nil
-	case errors.Is(err, fs.ErrPermission):
-		// Its type is unknown. listSubdirectory makes it a withheld row.
-		return true, nil
 	case err != nil:
-		return false, err
+		// Its type is unknown. listSubdirectory makes it a withheld row.
+		w.failureByKey[directoryKey+name+"/"] = err
+		return true, nil
 	case info.Mode().IsRegular():
 		return false, w.addObject(newObject(directoryKey+name, info))
 	case info.Mode()&fs.ModeSymlink != 0:
@@ -137,25 +142,33 @@ func (w *walk) listSubdirectory(parent *os.Root, parentKey, name string) error {
 	if !strings.HasPrefix(key, w.request.Prefix) && !strings.HasPrefix(w.request.Prefix, key) {
 		return nil
 	}
-	err := fs.ErrPermission
-	if strings.Count(key, "/") <= maxDirectoryDepth {
+	err := w.failureByKey[key]
+	if strings.Count(key, "/") > maxDirectoryDepth {
+		err = fs.ErrPermission
+	}
+	if err == nil {
 		var directory *os.Root
 		if directory, err = parent.OpenRoot(decodeKey(name)); err == nil {
 			defer directory.Close()
 			err = w.listDirectory(directory, key)
 		}
 	}
-	switch {
-	case errors.Is(err, fs.ErrPermission):
-		// The prefix may lie inside the directory.
-		return w.addObject(objectstore.Object{
-			Key: max(key, w.request.Prefix) + objectstore.DirectoryEnd, IsRefusedDirectory: true,
-		})
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	default:
+	if err == nil || errors.Is(err, errListingFull) {
 		return err
 	}
+	if _, statErr := w.owner.statEntry(parent, decodeKey(name)); errors.Is(statErr, fs.ErrNotExist) {
+		return nil
+	}
+	reason, err := classifyEntryFailure(w.root, err)
+	if err != nil {
+		return err
+	}
+	// The prefix may lie inside the directory.
+	refused := objectstore.Object{Key: max(key, w.request.Prefix) + objectstore.DirectoryEnd, IsRefusedDirectory: true}
+	if reason != reasonDenied {
+		refused.RefusalReason = reason
+	}
+	return w.addObject(refused)
 }
 
 // selectNames returns the least batchNameCount names after lastName, as keys, below which the request may find a file.

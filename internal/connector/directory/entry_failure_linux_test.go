@@ -1,0 +1,86 @@
+package directory
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+)
+
+// openFailingShare returns a connector to three files, for which beforeLstat may fail each Lstat of the second.
+func openFailingShare(t *testing.T, beforeLstat func(filePath string) error) source.Connector {
+	rootPath := writeFiles(t, t.TempDir(), map[string]string{"a.txt": "zebra", "d/m??.txt": "zebra", "z.txt": "zebra"})
+	opened := newSubject(t, rootPath, "").OpenConnector(t).(*connector)
+	opened.lstat = func(root *os.Root, name string) (fs.FileInfo, error) {
+		if path.Base(name) == "m??.txt" {
+			if err := beforeLstat(filepath.Join(rootPath, "d/m??.txt")); err != nil {
+				return nil, &fs.PathError{Op: "lstat", Path: name, Err: err}
+			}
+		}
+		return root.Lstat(name)
+	}
+	return opened
+}
+
+func TestEntryThatCannotBeDescribedIsWithheld(t *testing.T) {
+	for failure, reason := range map[syscall.Errno]string{
+		syscall.ENOENT: errUnresolvable.Error(), syscall.EINVAL: errUnresolvable.Error(), syscall.ENAMETOOLONG: errUnresolvable.Error(),
+		syscall.EILSEQ: syscall.EILSEQ.Error(), syscall.EIO: syscall.EIO.Error(), syscall.ESTALE: syscall.ESTALE.Error(),
+	} {
+		opened := openFailingShare(t, func(string) error { return failure })
+		conformance.CheckWalks(t, opened, api.SearchRequest{Query: "zebra"}, []string{"a.txt", "d/m??.txt/", "z.txt"})
+		assert.Equal(t, map[string][]string{"d/m??.txt/": {"d/m??.txt/: " + reason}}, conformance.ListUnsearchableParts(t, opened))
+		assert.NotEmpty(t, opened.(source.Diagnoser).Diagnose(t.Context(), nil))
+	}
+}
+
+func TestFileThatFailsAfterItsListingIsOmittedOnlyIfDeleted(t *testing.T) {
+	for _, test := range []struct {
+		fail        func(filePath string) error
+		expectedIDs []string
+	}{
+		{func(string) error { return syscall.ENOENT }, []string{"a.txt", "d/m??.txt", "z.txt"}},
+		{func(string) error { return syscall.EBUSY }, []string{"a.txt", "d/m??.txt", "z.txt"}},
+		{os.RemoveAll, []string{"a.txt", "z.txt"}},
+	} {
+		var callCount atomic.Int64
+		opened := openFailingShare(t, func(filePath string) error {
+			if callCount.Add(1) == 1 {
+				return nil
+			}
+			return test.fail(filePath)
+		})
+		assert.Equal(t, test.expectedIDs, conformance.SearchIDs(t, opened, "zebra"))
+	}
+}
+
+func TestFailureOfTheConnectionRefusesThePage(t *testing.T) {
+	for _, failure := range []error{syscall.EHOSTDOWN, syscall.EMFILE} {
+		conformance.RequireFailure(t, openFailingShare(t, func(string) error { return failure }), source.PageRequest{}, api.SourceUnreachable, failure.Error())
+	}
+}
+
+// Samba takes such a lease for a client that has the file open.
+func TestLockedFileIsWithheld(t *testing.T) {
+	rootPath := writeFiles(t, t.TempDir(), map[string]string{"a.txt": "zebra", "locked.txt": "zebra", "z.txt": "zebra"})
+	locked, err := os.OpenFile(filepath.Join(rootPath, "locked.txt"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer locked.Close()
+	_, err = unix.FcntlInt(locked.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	require.NoError(t, err)
+	opened := newSubject(t, rootPath, "").OpenConnector(t)
+	rows := conformance.ReadRows(t, opened, conformance.NewRequest(t, opened, "zebra"))
+	require.Equal(t, []string{"a.txt", "locked.txt", "z.txt"}, conformance.ListIDs(rows))
+	assert.Contains(t, string(rows[1].JSON), "locked.txt: "+syscall.EAGAIN.Error())
+}

@@ -22,8 +22,9 @@ type refusalWalk struct {
 	server                        testserver.MailServer
 	entry, path, refusedDirectory string
 	// request is nil after the last page.
-	request *api.SearchRequest
-	rows    []string
+	request    *api.SearchRequest
+	rows       []string
+	wasRefused bool
 }
 
 // newRefusalWalk creates the folders A, B and C, whose keys have that order.
@@ -46,6 +47,11 @@ func (w *refusalWalk) readPages(t *testing.T, pageCount int, isRefused bool) err
 		mode = 0
 	}
 	require.NoError(t, os.Chmod(w.refusedDirectory, mode))
+	if w.wasRefused && !isRefused {
+		// If the refusal began during a prefetch, Dovecot could not remove its lock, and would wait 2 minutes for it.
+		require.NoError(t, os.RemoveAll(filepath.Join(w.refusedDirectory, "dovecot-uidlist.lock")))
+	}
+	w.wasRefused = isRefused
 	for ; pageCount > 0 && w.request != nil; pageCount-- {
 		page, err := openBothPaths(t, w.entry)[w.path].Search(t.Context(), engine.Caller{}, w.request)
 		if err != nil {

@@ -30,10 +30,21 @@ const (
 	// time: email.ParseDate is more lenient, and falls back on the arrival. A bound on the arrival would accept all of an
 	// imported archive.
 	undatedKey = "NOT (SENTSINCE 3-Jan-1970 SENTBEFORE 1-Jan-2036)"
-	// unusualYearKey accepts every message with a year after 2105, which Dovecot stores modulo 2^32 seconds. It reads the text
-	// of every Date header, which takes five times as long as the rest of a search by date.
-	unusualYearKey = `(NOT HEADER Date " 202" NOT HEADER Date " 201" NOT HEADER Date " 200" NOT HEADER Date " 199" NOT HEADER Date " 203")`
 )
+
+// unusualYearKey accepts the messages with a year after 2105, which Dovecot stores modulo 2^32 seconds: those whose Date header lacks the
+// decade that Dovecot has stored. A comment may have that decade too, so it also names the years up to 2261 that wrap into one of them.
+// It reads the text of every Date header, which takes several times as long as the rest of a search by date.
+var unusualYearKey = func() string {
+	keys := []string{"SENTBEFORE 1-Jan-1990"}
+	for decade := 199; decade <= 203; decade++ {
+		keys = append(keys, fmt.Sprintf(`(SENTSINCE 1-Jan-%[1]d0 SENTBEFORE 1-Jan-%[2]d0 NOT HEADER Date " %[1]d")`, decade, decade+1))
+	}
+	for decade := 212; decade <= 217; decade++ {
+		keys = append(keys, fmt.Sprintf(`HEADER Date " %d"`, decade))
+	}
+	return buildOr(keys...)
+}()
 
 // attachmentKey accepts the messages that may have a part whose text the server cannot read: all but plain text, HTML and
 // the two as alternatives. The keys without NOT also serve a full-text index.

@@ -1,13 +1,44 @@
 package imap
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/fedsearch/fedsearch/internal/query"
+)
 
 const (
 	// maxDateTextMonthCount bounds the months of one key.
 	maxDateTextMonthCount = 24
 	// unsearchableDateKey accepts a message unless the server searches its Date header by substring. Compare substringKey.
 	unsearchableDateKey = `OR NOT HEADER Date ":" HEADER Date ":~:"`
+	// searchableDateKey is the opposite. Dovecot needs it in a search of its own, because with a full-text index no key on
+	// the text of that header accepts a message, not even a negated one.
+	searchableDateKey = `(HEADER Date ":" NOT HEADER Date ":~:")`
 )
+
+// listIndexedDateSteps returns the steps that add to the matches of current each message for which unusualYearKey has no effect.
+func (o *operation) listIndexedDateSteps(current *segment) []step {
+	var candidates, searchable []uint32
+	key := o.buildServerKey(current.filter, o.newCriteriaBuilder(true), func(predicate *query.Predicate) bool { return predicate.Field == query.IDField })
+	combine := func() error {
+		matchCount := len(current.matches)
+		candidates = slices.DeleteFunc(candidates, func(uid uint32) bool {
+			_, isSearchable := slices.BinarySearch(searchable, uid)
+			return isSearchable
+		})
+		current.matches = slices.Compact(slices.Sorted(slices.Values(append(current.matches, candidates...))))
+		if len(current.matches) > matchCount {
+			current.needsHeaders = current.needsHeaders || isNarrowedBy(current.filter, isTimePredicate) || isNarrowedBy(current.filter, isHeaderPredicate)
+		}
+		return nil
+	}
+	return []step{
+		o.newSearchStep(current.folder, current.uids, key, &candidates),
+		o.newSearchStep(current.folder, current.uids, buildAnd(key, searchableDateKey), &searchable),
+		{folder: current.folder, finish: combine},
+	}
+}
 
 // buildDateTextKey accepts every message whose time is in times, however the server reads dates. Each date that email.ParseDate
 // reads has the last two digits of its year, and either the name of its month or a separator after the year. Any other message

@@ -59,7 +59,7 @@ func classifyConnectionError(err error) error {
 	case strings.Contains(farewell.Text, "FETCH failed"):
 		// This is how Dovecot refuses a message whose file it cannot read.
 		return errFetchRefused
-	case isThrottled(farewell.Response):
+	case isThrottled("", farewell.Response):
 		return classifyRefusal("the connection", farewell.Response)
 	default:
 		// Dovecot also ends a connection when its folder is renamed.
@@ -70,15 +70,28 @@ func classifyConnectionError(err error) error {
 var (
 	// throttlingPattern matches the limits of Exchange and Gmail, which have no response code.
 	throttlingPattern = regexp.MustCompile(`(?i)request is throttled|too many simultaneous connections|exceeded .*bandwidth limits`)
-	// damagedMessagePattern matches how Yahoo refuses one message, with the code UNAVAILABLE.
-	damagedMessagePattern = regexp.MustCompile(`(?i)FETCH server error while fetching messages`)
-	backoffPattern        = regexp.MustCompile(`(?i)backoff time: *(\d{1,9}) *milliseconds`)
+	backoffPattern    = regexp.MustCompile(`(?i)backoff time: *(\d{1,9}) *milliseconds`)
 )
 
-// isThrottled reports whether status, which may be nil, refuses a command because of the load.
-func isThrottled(status *wire.Response) bool {
-	return status != nil && status.Name != "OK" && !damagedMessagePattern.MatchString(status.Text) &&
-		(status.HasCode("LIMIT", "UNAVAILABLE", "THROTTLED", "INUSE") || throttlingPattern.MatchString(status.Text))
+// isThrottled reports whether status, which may be nil, refuses the command called commandName because of the load. The codes
+// UNAVAILABLE and INUSE do not say that of a FETCH, since they may concern one of its messages.
+func isThrottled(commandName string, status *wire.Response) bool {
+	return status != nil && status.Name != "OK" &&
+		(status.HasCode("LIMIT", "THROTTLED") || throttlingPattern.MatchString(status.Text) || commandName != "FETCH" && isUnavailable(status))
+}
+
+func isUnavailable(status *wire.Response) bool { return status.HasCode("UNAVAILABLE", "INUSE") }
+
+// unavailableFetchError counts as errFetchRefused. If no message can be read, it reports a failure that asks for a delay.
+type unavailableFetchError struct{ error }
+
+func (e unavailableFetchError) Unwrap() error { return e.error }
+
+func (unavailableFetchError) Is(target error) bool { return target == errFetchRefused }
+
+func getCommandName(command *wire.Command) string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(command.Text, "UID "), " ")
+	return name
 }
 
 // isUnconnected reports whether status, which may be nil, is how Exchange refuses a mailbox after it has accepted the login.
@@ -93,14 +106,13 @@ func checkStatus(command *wire.Command) error {
 	if command.Status.Name == "OK" {
 		return nil
 	}
-	name, _, _ := strings.Cut(strings.TrimPrefix(command.Text, "UID "), " ")
-	return classifyRefusal(name, command.Status)
+	return classifyRefusal(getCommandName(command), command.Status)
 }
 
 // classifyRefusal leaves out the server's text, which may quote a search key.
 func classifyRefusal(commandName string, status *wire.Response) error {
 	switch {
-	case isThrottled(status):
+	case isThrottled(commandName, status):
 		failure := source.Errorf(api.SourceRateLimited, "the server throttled %s; it may limit the connections or the requests of a user", commandName)
 		if groups := backoffPattern.FindStringSubmatch(status.Text); groups != nil {
 			failure.RetryAfter, _ = time.ParseDuration(groups[1] + "ms") // The pattern has checked the digits.
@@ -108,6 +120,8 @@ func classifyRefusal(commandName string, status *wire.Response) error {
 		return failure
 	case status.Name == "BAD":
 		return source.Errorf(api.SourceInvalidResponse, "the server does not support %s%s", commandName, hintByCommand[commandName])
+	case commandName == "FETCH" && isUnavailable(status):
+		return unavailableFetchError{source.Errorf(api.SourceRateLimited, "the server refused FETCH as unavailable")}
 	case commandName == "FETCH":
 		return errFetchRefused
 	case commandName == "SEARCH":

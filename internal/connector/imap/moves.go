@@ -39,8 +39,9 @@ func (s *session) listOriginKeys() []uint32 {
 }
 
 // followMoves must follow the searches of listed. It calls searchArrivals with the current folders and their new UIDs, until those
-// include every message that the searches have missed: no arrival has left a folder into which another folder can have moved it.
-func (o *operation) followMoves(listed []folder, searchArrivals func(folders []folder, uidsByKey map[uint32]wire.Range) error) error {
+// include every message that the searches have missed: no arrival has left a folder into which another folder can have moved it, and
+// searchArrivals has found no message to have left its folder.
+func (o *operation) followMoves(listed []folder, searchArrivals func(folders []folder, uidsByKey map[uint32]wire.Range) (hasRemovals bool, _ error)) error {
 	const maxRoundCount = 3
 	var originKeys []uint32
 	for round := range maxRoundCount {
@@ -69,12 +70,16 @@ func (o *operation) followMoves(listed []folder, searchArrivals func(folders []f
 				uidsByFolder[&target] = append(uidsByFolder[&target], uids.First+offset)
 			}
 		}
-		if err := searchArrivals(folders, uidsByKey); err != nil {
+		hasRemovals, err := searchArrivals(folders, uidsByKey)
+		if err != nil {
 			return err
 		}
 		existing, err := o.findExistingUIDs(uidsByFolder)
 		var lossKeys []uint32
-		mayHaveMovedAgain := false
+		if hasRemovals {
+			lossKeys = []uint32{0} // The message may have moved after this listing, and the arrival be a copy of it.
+		}
+		mayHaveMovedAgain := hasRemovals
 		for target, uids := range uidsByFolder {
 			if len(existing[target]) < len(uids) {
 				lossKeys = append(lossKeys, target.key)
@@ -120,7 +125,9 @@ func (w *folderWalk) checkMoves(plan *searchPlan, listed []folder) error {
 	}
 	plan.end.progress.addRemoval()
 	if plan.isAtEnd && (w.after.progress.isCatchingUp || len(plan.segments) == 0) {
-		return w.followMoves(listed, func(folders []folder, _ map[uint32]wire.Range) error { return w.extendPlan(plan, folders) })
+		return w.followMoves(listed, func(folders []folder, _ map[uint32]wire.Range) (bool, error) {
+			return false, w.extendPlan(plan, folders)
+		})
 	}
 	plan.isAtEnd = false
 	return nil
@@ -149,7 +156,7 @@ func (k *keySearch) appendMovedKeys(keys []timeKey, listed []folder, horizon int
 	if !o.layout.hasFolders || len(o.removalKeys) == 0 && !o.hasExpunges {
 		return keys, nil
 	}
-	err := o.followMoves(listed, func(folders []folder, uidsByKey map[uint32]wire.Range) error {
+	err := o.followMoves(listed, func(folders []folder, uidsByKey map[uint32]wire.Range) (bool, error) {
 		var segments []*segment
 		for _, current := range k.listSegments(folders, horizon, false) {
 			if uids, hasGrown := uidsByKey[current.folder.key]; hasGrown {
@@ -158,17 +165,19 @@ func (k *keySearch) appendMovedKeys(keys []timeKey, listed []folder, horizon int
 			}
 		}
 		if err := o.runSteps(o.listSearchSteps(segments)...); err != nil {
-			return err
+			return false, err
 		}
 		if err := o.refineSegments(segments); err != nil {
-			return err
+			return false, err
 		}
 		arrivals, err := k.fetchKeys(segments)
+		keyCount := len(keys)
 		if err == nil {
 			keys, err = k.removeOriginKeys(keys, arrivals, folders)
 		}
+		hasRemovals := len(keys) < keyCount
 		keys = append(keys, arrivals...)
-		return err
+		return hasRemovals, err
 	})
 	return keys, err
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -95,8 +96,13 @@ func (o *options) buildServiceAccountGetter(settings *config.Source) (accessToke
 		tokens, _ := tokensByLogin.LoadOrStore(loginName, delegated.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, client)))
 		token, err := tokens.(oauth2.TokenSource).Token()
 		if err != nil {
-			return "", nil, source.Errorf(api.SourceUnreachable,
+			failure := source.Errorf(api.SourceUnreachable,
 				"no token was issued for %q; check oauth2.service_account_file and its domain-wide delegation", loginName)
+			// Google refuses a user who does not exist here, before any login.
+			refusal, isRefused := errors.AsType[*oauth2.RetrieveError](err)
+			failure.IsAuthenticationFailure = isRefused &&
+				slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}, refusal.Response.StatusCode)
+			return "", nil, failure
 		}
 		return token.AccessToken, func() { tokensByLogin.Delete(loginName) }, nil
 	}, nil

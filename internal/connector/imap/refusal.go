@@ -147,7 +147,7 @@ func (d *download) markRefusedMessages(messages []*message) error {
 
 // checkFolderIsReadable fails if the server refuses the first, the middle and the last message of target. The fault is
 // then the server's, and every message would be reported.
-func (d *download) checkFolderIsReadable(target *folder) error {
+func (d *download) checkFolderIsReadable(target *folder) (err error) {
 	sequenceNumbers := []string{"1", "*", fmt.Sprint(target.messageCount/2 + 1)}
 	if int(target.messageCount) < len(sequenceNumbers) || d.isUIDOnly {
 		return nil
@@ -157,9 +157,9 @@ func (d *download) checkFolderIsReadable(target *folder) error {
 			return err
 		}
 		probe := wire.NewCommand("FETCH " + sequenceNumber + " " + formatSectionItem("", 1))
-		if err := d.runSteps(step{folder: target, commands: []*wire.Command{probe}}); !errors.Is(err, errFetchRefused) {
+		if err = d.runSteps(step{folder: target, commands: []*wire.Command{probe}}); !errors.Is(err, errFetchRefused) {
 			return err
 		}
 	}
-	return errFetchRefused
+	return err
 }

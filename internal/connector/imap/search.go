@@ -235,6 +235,10 @@ func (o *operation) listSearchSteps(segments []*segment) (steps []step) {
 		if current.isSaved {
 			steps = append(steps, o.listSavedSteps(current, keys)...)
 		}
+		// The turns of an interleave that is older than the contract count the server's own matches.
+		if strings.Contains(current.dateKey, unusualYearKey) || o.UsesContract && strings.Contains(keys.wordlessKey, unusualYearKey) {
+			steps = append(steps, o.listIndexedDateSteps(current)...)
+		}
 	}
 	return steps
 }
@@ -262,12 +266,12 @@ func (o *operation) newSegmentStep(current *segment, key string, isSaved bool, r
 }
 
 // listExclusionSteps returns the steps that remove the matches that fail wholeKey. The server excludes a message by its
-// words only if that message satisfies substringKey.
+// words only if that message satisfies substringKey both before and after the search, since it may finish an index at any time.
 //
 // One search for "substringKey NOT wholeKey" would halve the server's work, but Dovecot 2.3 evaluates some negated trees
 // wrongly, and then excludes matches.
 func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step {
-	var searchable, matching []uint32
+	var searchable, stillSearchable, matching []uint32
 	if undecodedKey := buildUndecodedKey(current.filter); undecodedKey != "" && o.isDovecot {
 		wholeKey = buildOr(wholeKey, undecodedKey)
 	}
@@ -283,7 +287,12 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 		// This spares the server a pass over the folder's dates. If it takes "$" for another set, fewer messages are excluded.
 		probing = o.newResultStep(current.folder, []*wire.Command{o.newSearchCommand("ALL", "$ UID "+current.uids.String(), probeKey)}, current.uids, &searchable)
 	}
+	reprobing := o.newSegmentStep(current, probeKey, false, &stillSearchable)
 	combine := func() error {
+		searchable = slices.DeleteFunc(searchable, func(uid uint32) bool {
+			_, isStillSearchable := slices.BinarySearch(stillSearchable, uid)
+			return !isStillSearchable
+		})
 		if len(searchable) == 0 || searching.isRefused() {
 			current.needsHeaders = current.needsHeaders || isNarrowedBy(current.filter, isHeaderPredicate)
 			current.bodyKey = o.buildServerKey(current.filter, o.newCriteriaBuilder(false), isBodyPredicate)
@@ -296,7 +305,7 @@ func (o *operation) listExclusionSteps(current *segment, wholeKey string) []step
 		})
 		return nil
 	}
-	return []step{probing, searching, {folder: current.folder, finish: combine}}
+	return []step{probing, searching, reprobing, {folder: current.folder, finish: combine}}
 }
 
 // findExistingUIDs returns those of uidsByFolder that SEARCH still finds.

@@ -263,7 +263,7 @@ func (s *session) execute(commands ...*wire.Command) error {
 	}
 	// Exchange closes the connection after it has throttled several commands.
 	for _, command := range commands {
-		if isThrottled(command.Status) {
+		if isThrottled(getCommandName(command), command.Status) {
 			return checkStatus(command)
 		}
 		if isUnconnected(command.Status) {

@@ -47,7 +47,7 @@ const (
 	TraitParticipant Traits = 1 << iota
 	// TraitAlias marks a copy of another field, which a term without a field name need not read again.
 	TraitAlias
-	// TraitWordSearch marks an inexact keyword field whose connector also accepts OpMatch and OpMatchPrefix, and
+	// TraitWordSearch marks a keyword field whose connector also accepts OpMatch and OpMatchPrefix, and
 	// returns a superset of the values that contain those words.
 	TraitWordSearch
 	// TraitRowID marks the inexact keyword field IDField, on which a connector accepts OpEqual and may compare bytewise.

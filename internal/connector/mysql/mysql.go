@@ -61,6 +61,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat); err != nil {
 		return nil, err
 	}
+	store.EnableWordSearch(c.capabilities.Schema, settings)
 	c.capabilities.HasLocators, c.capabilities.ReportsStreamFormat = true, true
 	size := defaultPoolSize
 	// A source with its own limit has been given those connections.

@@ -40,7 +40,7 @@ var (
 // listWordRegexps returns up to store.MaxWordsPerTerm expressions that every usual match of a keyword or text predicate
 // contains, the longest first. It returns nil if there are none.
 func listWordRegexps(predicate *query.Predicate) (expressions []string) {
-	if predicate.Type == query.Keyword {
+	if !store.IsWordSearch(predicate) {
 		expressions = []string{store.FormatKeywordRegexp(predicate)}
 	} else {
 		for _, word := range spelling.ExpandWords(predicate.Value, predicate.Operator == query.OpMatchPrefix) {
@@ -79,7 +79,7 @@ func (f *filterFormatter) formatSearch(searched field, predicates []*query.Predi
 	var terms [][]string
 	for _, predicate := range predicates {
 		expressions := listWordRegexps(predicate)
-		if searched.FieldType == query.Keyword && !predicate.IsLenientAtSource && !searched.hasSeveralValues() {
+		if !store.IsWordSearch(predicate) && !predicate.IsLenientAtSource && !searched.hasSeveralValues() {
 			expressions[0] = "^" + expressions[0]
 		}
 		terms = append(terms, expressions)
@@ -118,7 +118,7 @@ func (f *filterFormatter) listExceptions(searched field, predicates []*query.Pre
 	}
 	// MariaDB stores surrogates, and then no expression matches the value.
 	isUnusual := "NOT " + f.formatRegexpMatch(value, "^")
-	if searched.FieldType == query.Text {
+	if slices.ContainsFunc(predicates, store.IsWordSearch) {
 		isUnusual += " OR " + f.formatRegexpMatch(value, unusualExpression)
 	}
 	if searched.hasSecondDecoding {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/markup"
@@ -47,20 +46,6 @@ func (c *connector) Diagnose(ctx context.Context, _ []source.Connector) []source
 		}
 	}
 	return findings
-}
-
-// listParticipantFields returns the fields that name people, themselves or through an alias.
-func listParticipantFields(settings *config.Source) []string {
-	isParticipant := func(name string) bool {
-		return query.IsParticipantName(name) || slices.Contains(settings.Participants, name)
-	}
-	names := slices.DeleteFunc(settings.Fields.ListNames(), func(name string) bool { return !isParticipant(name) })
-	for alias, target := range settings.Aliases {
-		if isParticipant(alias) {
-			names = append(names, target)
-		}
-	}
-	return names
 }
 
 type missingIndex struct{ effect, definition string }

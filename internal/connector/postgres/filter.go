@@ -136,7 +136,7 @@ func (t *table) listUnparsedFields(filter query.Filter) []field {
 func (f *filterFormatter) formatDisjunction(operands []query.Filter) string {
 	var conditions, ids []string
 	spellingsByField, searchesByField := map[string][]string{}, map[string][]*query.Predicate{}
-	lenientKeywordsByField := map[string][]*query.Predicate{}
+	lenientKeywordsByField, keywordWordsByField := map[string][]*query.Predicate{}, map[string][]*query.Predicate{}
 	for _, operand := range operands {
 		if predicate := operand.Predicate; predicate != nil && isLenientKeyword(predicate) {
 			lenientKeywordsByField[predicate.Field] = append(lenientKeywordsByField[predicate.Field], predicate)
@@ -150,6 +150,8 @@ func (f *filterFormatter) formatDisjunction(operands []query.Filter) string {
 			conditions = append(conditions, f.formatNumberComparison(predicate)+f.formatUnparsedAlternative(predicate))
 		case predicate.Type == query.Time:
 			conditions = append(conditions, f.formatTimeComparison(predicate)+f.formatUnparsedAlternative(predicate))
+		case predicate.Type == query.Keyword && store.IsWordSearch(predicate):
+			keywordWordsByField[predicate.Field] = append(keywordWordsByField[predicate.Field], predicate)
 		case isSearch(predicate):
 			searchesByField[predicate.Field] = append(searchesByField[predicate.Field], predicate)
 		default:
@@ -165,6 +167,9 @@ func (f *filterFormatter) formatDisjunction(operands []query.Filter) string {
 		}
 		if searches := searchesByField[field.name]; searches != nil {
 			conditions = append(conditions, f.formatSearch(field, searches))
+		}
+		if searches := keywordWordsByField[field.name]; searches != nil {
+			conditions = append(conditions, f.formatKeywordWordSearch(field, searches))
 		}
 		if keywords := lenientKeywordsByField[field.name]; keywords != nil {
 			conditions = append(conditions, f.formatMailboxSearch(field, keywords))

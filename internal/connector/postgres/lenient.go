@@ -30,7 +30,7 @@ var (
 )
 
 func isLenientKeyword(predicate *query.Predicate) bool {
-	return predicate.IsLenientAtSource && predicate.Type == query.Keyword
+	return predicate.IsLenientAtSource && predicate.Type == query.Keyword && !store.IsWordSearch(predicate)
 }
 
 // formatRepair is fold.Repair for the text value. It also joins lines between other characters outside ASCII, which hides no match
@@ -60,5 +60,15 @@ func (f *filterFormatter) formatMailboxSearch(field field, predicates []*query.P
 			condition += " AND " + f.formatRegexpMatch(value, expressions...)
 		}
 		return condition
+	})
+}
+
+// formatKeywordWordSearch searches the keyword field for the words of predicates as if it were a text. It also accepts an unreadable
+// address, since the words may stand for a pattern of addresses.
+func (f *filterFormatter) formatKeywordWordSearch(field field, predicates []*query.Predicate) string {
+	field.fieldType = query.Text
+	return f.formatSearch(field, predicates) + " OR " + field.formatAny(func(value string) string {
+		f.byteCostByField[field.name] += computeByteCost(store.UnreadableAddressExpression)
+		return f.formatRegexpMatch(value, store.UnreadableAddressExpression)
 	})
 }

@@ -92,7 +92,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	for _, listed := range c.options.ListMembers(settings.Fields) {
 		c.members = append(c.members, member{name: listed.Name, columnName: listed.ColumnName, fieldType: listed.FieldType})
 	}
-	c.participantFields = listParticipantFields(settings)
+	c.participantFields = store.ListParticipantFields(settings)
 	cursorFormat := fmt.Sprintf("postgres %q %q %q", c.options.Table, c.options.IDColumn, c.options.Columns[keyset.TimeField])
 	c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat)
 	if err != nil {
@@ -103,6 +103,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 			c.capabilities.Schema[index].Traits |= query.TraitLenientFilter
 		}
 	}
+	store.EnableWordSearch(c.capabilities.Schema, settings)
 	c.capabilities.HasLocators = true
 	c.capabilities.ReportsStreamFormat = true
 	c.accountKey = fmt.Sprintf("postgres %s %d", connectionConfig.Host, connectionConfig.Port)

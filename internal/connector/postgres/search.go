@@ -38,7 +38,7 @@ var irregularCharacters = spelling.EscapeToASCII(spelling.IrregularCharacters)
 
 // formatRegexp returns an expression that every match of a keyword or text predicate contains, or "".
 func formatRegexp(predicate *query.Predicate) string {
-	if predicate.Type == query.Text {
+	if store.IsWordSearch(predicate) {
 		words := spelling.ExpandWords(predicate.Value, predicate.Operator == query.OpMatchPrefix)
 		if !slices.ContainsFunc(words, func(word spelling.Word) bool { return word.Pattern != nil }) {
 			return ""

@@ -88,7 +88,8 @@ func IsAnyLenient(predicates []*query.Predicate) bool {
 
 // AcceptsUnreadableAddresses reports whether a value with match.IsUnreadableAddress may be a possible match of one of keywords.
 func AcceptsUnreadableAddresses(keywords []*query.Predicate) bool {
-	return IsAnyLenient(keywords) && slices.ContainsFunc(keywords, func(keyword *query.Predicate) bool {
+	// The words may stand for a pattern of addresses.
+	return slices.ContainsFunc(keywords, IsWordSearch) || IsAnyLenient(keywords) && slices.ContainsFunc(keywords, func(keyword *query.Predicate) bool {
 		return keyword.Operator == query.OpPrefix || strings.Contains(keyword.Value, "@")
 	})
 }

@@ -121,10 +121,15 @@ type textCollector struct {
 	// path is empty for the body. For an attachment it ends in a slash.
 	path         string
 	texts, links []reading.Text
+	// startsAlternative is true if the next text repeats the one before it in another form.
+	startsAlternative bool
 }
 
 func (c *textCollector) addText(text reading.Text) {
 	if text = text.TrimSpace(); text.Value != "" {
+		if c.startsAlternative {
+			text, c.startsAlternative = text.WithBoundary(), false
+		}
 		c.texts = append(c.texts, text)
 	}
 }
@@ -296,8 +301,9 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 		return
 	}
 	// Only one of these is parsed at a time, since a header takes far more memory as a map.
+	addChild := e.newChildAdder(part, collector, depth+1)
 	for _, raw := range rawChildren {
-		e.addPart(part.parseChild(raw), collector, depth+1)
+		addChild(part.parseChild(raw))
 	}
 	for _, child := range children {
 		if part.IsMessage() {
@@ -306,10 +312,22 @@ func (e *extractor) addContent(part *Part, name string, collector *textCollector
 		if part.IsMessage() && e.isFile && depth > 0 {
 			e.content.EnclosedParties.Add(child.ListAllParties(""))
 		}
-		e.addPart(child, collector, depth+1)
+		addChild(child)
 	}
 	e.addUndisplayed(preamble, collector, depth)
 	e.addUndisplayed(epilogue, collector, depth)
+}
+
+// newChildAdder returns addPart for the children of parent. It puts a boundary between the texts of a multipart/alternative.
+func (e *extractor) newChildAdder(parent *Part, collector *textCollector, depth int) func(child *Part) {
+	textCount := len(collector.texts)
+	return func(child *Part) {
+		if parent.MediaType == "multipart/alternative" && len(collector.texts) > textCount {
+			collector.startsAlternative = true
+			defer func() { collector.startsAlternative = false }()
+		}
+		e.addPart(child, collector, depth)
+	}
 }
 
 // addSignedContent adds a signed message, or a signed file such as contract.pdf.p7m, which has the same media type.

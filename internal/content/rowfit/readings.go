@@ -10,10 +10,17 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
+// maxBoundaryCount bounds the readings of a member, and the time for their checksums.
+const maxBoundaryCount = 16
+
 // NewContent returns a member that holds the texts of messages or files. Their encoded text is searched too.
 func NewContent(name string, texts ...reading.Text) Member {
 	member := Member{Name: name, IsText: true, isPlainWindow: map[string]bool{}}
-	for _, text := range texts {
+	for index, text := range texts {
+		text, offsets := text.CutBoundaries()
+		for _, offset := range offsets[:min(len(offsets), maxBoundaryCount-len(member.boundaries))] {
+			member.boundaries = append(member.boundaries, match.NewBoundary(index, []byte(text.Value[:offset])))
+		}
 		member.Values, member.alternatives = append(member.Values, text.Value), append(member.alternatives, text.Alternatives)
 	}
 	return member
@@ -31,6 +38,23 @@ func (m Member) listTexts() (texts []reading.Text, findAlternatives func(string)
 		return texts, nil
 	}
 	return texts, m.findEncodedText
+}
+
+// splitAtBoundaries returns m with a value of its own for the text after each boundary.
+func (m Member) splitAtBoundaries() Member {
+	if m.boundaries == nil {
+		return m
+	}
+	texts, _ := m.listTexts()
+	m.Values, m.alternatives = nil, nil
+	for index, text := range texts {
+		for start, end := range match.IterateSegments(m.boundaries, index, []byte(text.Value)) {
+			segment := text.Slice(start, end)
+			m.Values, m.alternatives = append(m.Values, segment.Value), append(m.alternatives, segment.Alternatives)
+		}
+	}
+	m.boundaries = nil
+	return m
 }
 
 func (m Member) findEncodedText(window string) []reading.Alternative {
@@ -70,7 +94,8 @@ func (m Member) AddReadings(readings *match.Readings, filter query.Filter) {
 		readings.AddAbsentPatterns(m.Name, m.Values, filter)
 	}
 	if m.isPlainWindow != nil && len(m.Values) > 0 && filter.Kind != query.KindTrue {
-		texts, findAlternatives := m.listTexts()
+		readings.AddBoundaries(m.Name, m.boundaries, filter)
+		texts, findAlternatives := m.splitAtBoundaries().listTexts()
 		readings.AddGuardedTexts(m.Guard, m.Name, texts, findAlternatives, filter)
 	}
 }

@@ -46,6 +46,8 @@ type Member struct {
 	// no encoded text.
 	alternatives  [][]reading.Alternative
 	isPlainWindow map[string]bool
+	// boundaries divide Values into the texts that a term must lie in.
+	boundaries []match.Boundary
 }
 
 func (m Member) exceedsMaxBytes() bool { return m.MaxBytes > 0 && m.countBytes() > m.MaxBytes }
@@ -226,5 +228,5 @@ func (m Member) cutValues(maxBytes int) []string {
 func (m Member) findPassages(filter query.Filter) []string {
 	finder := match.NewPassageFinder(m.Name, filter, true)
 	finder.Guard = m.Guard
-	return finder.ListPassages(m.Values, m.IsText)
+	return finder.ListPassages(m.splitAtBoundaries().Values, m.IsText)
 }

@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 // patternState caches the words of one textForm for the row of an evaluation.
@@ -90,8 +89,7 @@ func (s *patternState) loadWords(state *evaluation, form textForm) {
 		s.words = append(s.words, form.splitWords(text, buffers)...)
 		s.ends = append(s.ends, len(s.words))
 	}
-	for scalar := range record.IterateScalars(state.getValue(form.name)) {
-		text := buffers.unquoteScalar(scalar)
+	state.visitTexts(form.name, func(text []byte) {
 		addReading(text)
 		if repaired := buffers.repairIf(form.isLenient, text); repaired != nil {
 			addReading(repaired)
@@ -99,7 +97,7 @@ func (s *patternState) loadWords(state *evaluation, form textForm) {
 		if replaced := replaceSharpS(text); replaced != nil {
 			addReading(replaced)
 		}
-	}
+	})
 }
 
 // replaceSharpS returns nil unless text has a ß. That folds to two letters, which one ? would not match. The substitute folds to itself.

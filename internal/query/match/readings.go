@@ -26,6 +26,8 @@ type FieldReadings struct {
 	Addresses []string `json:"addresses,omitempty"`
 	// AbsentPatterns lists expressions that the whole text does not match, although the parts of it in a shortened row may.
 	AbsentPatterns []string `json:"absent_patterns,omitempty"`
+	// Boundaries divide the values of a text field.
+	Boundaries []Boundary `json:"boundaries,omitempty"`
 }
 
 // GetReadings returns the member query.ReadingsMember of row, or nil.
@@ -106,6 +108,7 @@ func (r *Readings) Add(other Readings) {
 			readings.LacksAddress = readings.LacksAddress || added.LacksAddress
 			readings.Addresses = append(readings.Addresses, added.Addresses...)
 			readings.AbsentPatterns = append(readings.AbsentPatterns, added.AbsentPatterns...)
+			readings.Boundaries = append(readings.Boundaries, added.Boundaries...)
 		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 // textForm is a text field with the rules by which a predicate reads it.
@@ -177,9 +176,7 @@ func (n *textNode) mayMatch(signature uint64) bool {
 func (f *textField) findHits(state *evaluation, cached *textState) {
 	cached.hits, cached.hitIDs = append(cached.hits[:0], make([]bool, len(f.needles))...), cached.hitIDs[:0]
 	cached.hasHits = true
-	for scalar := range record.IterateScalars(state.getValue(f.name)) {
-		f.markText(&cached.hitSet, state.normalizer.unquoteScalar(scalar), &state.normalizer)
-	}
+	state.visitTexts(f.name, func(text []byte) { f.markText(&cached.hitSet, text, &state.normalizer) })
 }
 
 // markText adds each needle that text has to hits.

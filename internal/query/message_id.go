@@ -28,3 +28,11 @@ func (t *term) listKeywordsOfField(field Field) []spelling {
 	}
 	return keywords
 }
+
+// noteThread adds a note if parsed selects a conversation by the Message-ID of its root, which not every reply names.
+func (p *parser) noteThread(parsed *term) {
+	if p.grammar >= Grammar7 && strings.EqualFold(parsed.field, "thread") && parsed.isAddress() {
+		p.notes = appendDistinct(p.notes, "thread: finds the replies that name this Message-ID in References or In-Reply-To; "+
+			"some mail programs omit it, so search for the subject too")
+	}
+}

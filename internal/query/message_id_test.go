@@ -18,3 +18,9 @@ func TestOnlyGrammar4AddsBracketsToAMessageID(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, KindPredicate, stored.Bind(schema).Kind)
 }
+
+func TestThreadOfAMessageIDHasANote(t *testing.T) {
+	for text, noteCount := range map[string]int{"thread:a@b.example": 1, "thread:(<a@b.example> OR c@d.example)": 1, "thread:18c2f0a9": 0} {
+		assert.Len(t, mustParse(t, text).ListNotes(), noteCount, text)
+	}
+}

@@ -176,6 +176,7 @@ func (p *parser) addTerm(current scope, read value) (*term, error) {
 	parsed.grammar = p.grammar
 	parsed.addReadings(read)
 	p.markBuiltinName(parsed)
+	p.noteThread(parsed)
 	parsed.isSignAmbiguous = p.isNewQuery && !read.isQuoted && p.hasAmbiguousSign(parsed)
 	if parsed.field == "" && !parsed.hasWord {
 		return nil, p.fail(read.offset, noWordMessage, read.text)

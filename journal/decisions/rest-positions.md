@@ -51,3 +51,7 @@ Counting rows in the cursor finds a result cap. But a list that is read newest f
 short of both its first and its last total, and the two totals can even be equal. So a shortfall starts a second pass without
 rows, and only the same count twice is a cap. It costs up to 9 bytes in the cursor. Any other result expires the cursor, so that the engine
 seeks its position again: the cap may have been lifted. A walk that was short by chance pays two more passes.
+
+A list with constant arrivals is short in every pass, so the cursor also holds 24 bits of the hash of its first row, where `max_cursor_bytes` leaves space. The rows that
+now precede that row explain the shortfall, and the list ends without a second pass. Rejected on paper: the hash of the last row, which retention deletes first, and
+ending after a second short pass, which loses the rows of a live list whose cap was lifted.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
@@ -176,7 +177,7 @@ func (c *connector) findRowBeyond(ctx context.Context, request source.PageReques
 	if c.Preset == "" { // Rows without a time may lead the reply.
 		limit = min(sampleRowCount, c.maxPageSize)
 	}
-	opposite, err := c.readPage(ctx, c.newReversedCall(request, limit))
+	opposite, err := c.readReversedTimedRows(ctx, request, limit)
 	if err != nil {
 		return "", err
 	}
@@ -190,6 +191,21 @@ func (c *connector) findRowBeyond(ctx context.Context, request source.PageReques
 		}
 	}
 	return "", nil
+}
+
+// readReversedTimedRows returns the first limit rows in the opposite of the time order of request. If none has a time, it asks again with a
+// bound that admits every time, and so omits those.
+func (c *connector) readReversedTimedRows(ctx context.Context, request source.PageRequest, limit int) (*page, error) {
+	sent := c.newReversedCall(request, limit)
+	opposite, err := c.readPage(ctx, sent)
+	if err != nil || opposite.isLast || !c.hasTimeCursors(source.OrderOldest) {
+		return opposite, err
+	}
+	if _, hasTime := c.readLastTime(opposite); hasTime {
+		return opposite, nil
+	}
+	sent.predicates = append(sent.predicates, newTimeBound(query.OpGreaterOrEqual, time.Date(minPushedYear, time.July, 1, 0, 0, 0, 0, time.UTC)))
+	return c.readPage(ctx, sent)
 }
 
 // followsLastTie reports whether the row with id, which has the lastTime of last, cannot lie in an earlier reply of the list in order.

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/bitstream"
 	"github.com/fedsearch/fedsearch/internal/base/cursorpack"
@@ -20,6 +22,10 @@ const (
 	// Row counts saturate at maxRowCount, which is above every result cap.
 	rowCountWidth = 23
 	maxRowCount   = 1<<rowCountWidth - 1
+	// firstRowHashWidth is a whole number of bytes, so that a cursor with that hash is longer than one without.
+	firstRowHashWidth = 24
+	// maxArrivalReplyCount bounds the replies in which the rows before the first one of a pass are counted.
+	maxArrivalReplyCount = 10
 )
 
 // offsetNamePattern matches the names that APIs give to a row offset.
@@ -37,13 +43,17 @@ type opaqueCursor struct {
 	// isRecount is true in a second pass that delivers no row. Insertions behind the cursor and deletions ahead of it
 	// also leave a walk short of its totals, but only a result cap stops both passes at the same count.
 	isRecount bool
+	// firstRowHash identifies the first row of the pass. It is zero if the cursor has no space for it, or is of token format 6.
+	firstRowHash uint64
 }
+
+func hashFirstRow(id string) uint64 { return max(xxh3.HashString(id)>>(64-firstRowHashWidth), 1) }
 
 func getMaxCountedCursorBytes(maxTextBytes int) int {
 	return len(countedCursorPrefix) + (cursorpack.GetMaxWidth(maxTextBytes)+2*rowCountWidth+1+7)/8
 }
 
-func (o opaqueCursor) encode() source.Cursor {
+func (o opaqueCursor) encode(maxBytes int) source.Cursor {
 	if !o.isCounted {
 		return source.NewCursor(o.text)
 	}
@@ -52,7 +62,15 @@ func (o opaqueCursor) encode() source.Cursor {
 	writer.WriteBits(uint64(o.rowCount), rowCountWidth)
 	writer.WriteBits(uint64(o.expectedRowCount), rowCountWidth)
 	writer.WriteBool(o.isRecount)
-	return source.NewCursor(string(writer.Finish()))
+	if o.firstRowHash == 0 {
+		return source.NewCursor(string(writer.Finish()))
+	}
+	writer.WriteBits(o.firstRowHash, firstRowHashWidth)
+	if encoded := writer.Finish(); len(encoded) <= maxBytes {
+		return source.NewCursor(string(encoded))
+	}
+	o.firstRowHash = 0
+	return o.encode(maxBytes)
 }
 
 func decodeOpaqueCursor(value string) (opaqueCursor, error) {
@@ -67,6 +85,9 @@ func decodeOpaqueCursor(value string) (opaqueCursor, error) {
 	}
 	if reader.Err() != nil {
 		return opaqueCursor{}, newForeignCursorError()
+	}
+	if hash := reader.ReadBits(firstRowHashWidth); reader.Err() == nil {
+		decoded.firstRowHash = hash
 	}
 	return decoded, nil
 }
@@ -101,7 +122,7 @@ func (c *connector) readByCursor(ctx context.Context, request source.PageRequest
 		}
 		return read.buildBatch(read.next), nil
 	}
-	return c.countRows(position, read)
+	return c.countRows(ctx, request, position, read)
 }
 
 func (c *connector) readAtCursor(ctx context.Context, request source.PageRequest, text string) (*page, error) {
@@ -117,15 +138,20 @@ func (c *connector) readAtCursor(ctx context.Context, request source.PageRequest
 }
 
 // countRows returns the batch of read, which was requested at position.
-func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error) {
+func (c *connector) countRows(ctx context.Context, request source.PageRequest, position opaqueCursor, read *page) (*batch, error) {
 	result, next := read.buildBatch(""), position
 	next.text = read.next
 	next.rowCount = min(position.rowCount+read.endOffset, maxRowCount)
 	if position.isRecount {
 		result.entries = nil
 	}
-	isShort := read.total < 0 || next.rowCount < read.total
+	if position.rowCount == 0 && len(read.items) > 0 && c.hasExactTotal() {
+		next.firstRowHash = hashFirstRow(c.readID(read.items[0]))
+	}
+	isShort, err := c.endsBeforeTotal(ctx, request, next, read)
 	switch {
+	case err != nil:
+		return nil, err
 	case position.isRecount && next.rowCount > position.expectedRowCount:
 		return c.abandonRecount()
 	case !read.isLast && next.text == position.text:
@@ -133,7 +159,7 @@ func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error)
 	case !read.isLast && !cursorpack.Fits(next.text, c.maxCursorBytes):
 		return nil, source.Errorf(api.SourceOverlongPage, "a cursor of %d characters exceeds max_cursor_bytes %d", len(next.text), c.maxCursorBytes)
 	case !read.isLast:
-		result.next = next.encode()
+		result.next = next.encode(c.capabilities.MaxCursorBytes)
 	case c.Response.MaxResults.isReached(next.rowCount):
 		return nil, c.newResultCapError()
 	case position.isRecount && isShort && next.rowCount == position.expectedRowCount:
@@ -141,9 +167,38 @@ func (c *connector) countRows(position opaqueCursor, read *page) (*batch, error)
 	case position.isRecount:
 		return c.abandonRecount()
 	case isShort && next.rowCount < position.expectedRowCount:
-		result.next = opaqueCursor{isCounted: true, isRecount: true, expectedRowCount: next.rowCount}.encode()
+		result.next = opaqueCursor{isCounted: true, isRecount: true, expectedRowCount: next.rowCount}.encode(c.capabilities.MaxCursorBytes)
 	}
 	return result, nil
+}
+
+// endsBeforeTotal reports whether read ends the list with a total above end.rowCount. Where that would start a recount or refuse the page,
+// it adds the rows that have arrived before the first one of the pass, since a list with constant arrivals is short in every pass.
+func (c *connector) endsBeforeTotal(ctx context.Context, request source.PageRequest, end opaqueCursor, read *page) (bool, error) {
+	isShort := read.isLast && (read.total < 0 || end.rowCount < read.total)
+	isDecisive := end.isRecount == (end.rowCount == end.expectedRowCount) && end.rowCount <= end.expectedRowCount
+	if !isShort || !isDecisive || end.firstRowHash == 0 {
+		return isShort, nil
+	}
+	request.Limit, request.Memory = c.maxPageSize, nil // No reply is kept.
+	cursorText, rowCount, total := "", end.rowCount, read.total
+	for range maxArrivalReplyCount {
+		arrivals, err := c.readAtCursor(ctx, request, cursorText)
+		if err != nil {
+			return true, err
+		}
+		if cursorText == "" {
+			total = max(total, arrivals.total)
+		}
+		if index := slices.IndexFunc(c.listIDs(arrivals), func(id string) bool { return hashFirstRow(id) == end.firstRowHash }); index >= 0 {
+			return total < 0 || rowCount+int64(index) < total, nil
+		}
+		if arrivals.isLast || arrivals.next == "" {
+			break
+		}
+		cursorText, rowCount = arrivals.next, rowCount+int64(len(arrivals.items))
+	}
+	return true, nil
 }
 
 // abandonRecount ends a recount that has shown no result cap. The cap may have been lifted since the first pass, and only a new search

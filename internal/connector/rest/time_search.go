@@ -73,7 +73,8 @@ func (c *connector) findLastEarlierOffset(ctx context.Context, window *timeWindo
 // do, it lowers the count of the position.
 func (c *connector) hasPositionMoved(ctx context.Context, request source.PageRequest, window *timeWindow, sent call) (bool, error) {
 	position := &window.position
-	if position.hasTieSet || position.consumedCount == 0 {
+	// An insertion looks like a move, so without the bound a run that keeps receiving rows would restart without end.
+	if position.hasTieSet || position.consumedCount == 0 || position.restartCount == maxRestartCount {
 		return false, nil
 	}
 	start, end := window.findRun(position.time)

@@ -22,9 +22,14 @@ It must have both (`TestResultCapOfOneReplyIsRefusedInTheOrderSource`).
 The first row of the opposite order also shows a cap if it ties with the last row, provided that the last reply holds the start of that run, or the entry has `orders_ties_by_id`.
 This costs no request (`TestHiddenResultCapAmongTheLastTiesIsRefused`).
 
+## Rows without a time that lead the opposite order
+Random walks on the binary lost 170 rows behind a cap inside a time margin, because the first rows of the opposite order had no time and so showed nothing. Paging by time
+now repeats that request with a bound that omits them (`TestLeadingRowsWithoutATimeInTheOppositeOrderHideNoResultCap`).
+
 ## Still open
 - In a last run of unordered ties that fills a reply, and after an empty last reply to a cursor, only a second pass shows a cap. Healthy lists end in the same way, and
-  `TestEmptyLastReplyNeedsNoSecondPass` forbids that cost. `TestHiddenResultCapInALongRunOfUnorderedTiesIsRefused` is expected to fail.
+  `TestEmptyLastReplyNeedsNoSecondPass` forbids that cost. `TestHiddenResultCapInALongRunOfUnorderedTiesIsRefused` and
+  `TestHiddenResultCapBeforeAnEmptyLastReplyIsRefused` are expected to fail.
 - Without a key or a second order, no fix exists. An API with 100 rows, and one with 170 that serves and counts only the first 100, answer every request of the description
   alike. `TestHiddenResultCapOfAnUnsortableSourceLosesNoRow` is expected to fail. The same holds for an API that answers wrong credentials with its public rows, unless the entry has
   `request.credentials_check` (`TestRevokedTokenWithoutACredentialsCheckLosesNoRow`).

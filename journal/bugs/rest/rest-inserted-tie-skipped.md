@@ -7,3 +7,5 @@
 - **Test:** `TestTiesInsertedAheadOfThePositionAreDelivered`.
 
 Without the declaration, an inserted tie can still be missed if a consumed one is deleted at the same time, or if the last row of a long run was consumed.
+Marking every member after the last consumed row would repeat rows on each page of an API that reorders its ties. `TestTieInsertedWhileAConsumedOneIsDeletedIsDelivered` is
+expected to fail.

@@ -12,3 +12,5 @@ The first attempt took the cursor's offset for the count. Random walks showed th
 
 An unverified page can still hide a row if moves and deletions cancel, if more than 10 replies of ties precede the position, or if the token is from 0.7.0 and inside
 the run. A position that moves back repeats rows without the mark, because a deletion looks the same.
+Only a digest of all consumed ties would show those cases, and testing it reads the whole run for each page. `TestMoveAndDeletionThatCancelInALongRunLoseNoRow` and
+`TestConsumedTieThatMovesAheadInALongRunIsMarked` are expected to fail.

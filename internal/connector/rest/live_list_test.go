@@ -1,0 +1,100 @@
+package rest
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// retentionAPI lists the ids from newestID down to oldestID, with an exact total. Each request adds a row and deletes the oldest.
+type retentionAPI struct {
+	oldestID, newestID int
+	// resultCap, unless it is zero, ends a walk after this many rows.
+	resultCap int
+}
+
+func (a *retentionAPI) serve(_ http.ResponseWriter, request *http.Request) any {
+	a.oldestID, a.newestID = a.oldestID+1, a.newestID+1
+	firstID, rowCount := a.newestID, 0
+	_, _ = fmt.Sscanf(request.FormValue("cursor"), "c%d-%d", &firstID, &rowCount) // The first request has no cursor.
+	rows := listRange(min(max(firstID-99, a.oldestID), firstID+1), firstID)
+	slices.Reverse(rows)
+	reply := object{"rows": rows, "total": a.newestID - a.oldestID + 1}
+	if firstID-100 >= a.oldestID && rowCount+100 != a.resultCap {
+		reply["next"] = fmt.Sprintf("c%d-%d", firstID-100, rowCount+100)
+	}
+	return reply
+}
+
+func TestListWithConstantArrivalsAndRetentionEnds(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for _, ordering := range []string{"", "ordered_by: -id"} {
+			mock := &retentionAPI{oldestID: 1, newestID: 2500}
+			server := startAPI(t, mock.serve)
+			node := openEngine(openConnector(t, server.url, cursorPaging+totalResponse+titleEntry+ordering))
+			result := walkEngine(t, node, api.SearchRequest{Query: "*", PageSize: new(200)}, nil)
+			require.NoError(t, result.err, ordering)
+			server.applyChange(func() { result.requireNoSilentFault(t, formatIDs(listRange(mock.oldestID, 2500))) })
+		}
+	})
+}
+
+func TestArrivalsHideNoResultCap(t *testing.T) {
+	t.Parallel()
+	server := startAPI(t, (&retentionAPI{oldestID: 1, newestID: 330, resultCap: 300}).serve)
+	_, err := walkRows(t, openConnector(t, server.url, cursorPaging+totalResponse+titleEntry), source.PageRequest{})
+	require.ErrorContains(t, err, "result cap")
+}
+
+func TestCountedCursorWithoutSpaceForItsFirstRowKeepsItsBound(t *testing.T) {
+	t.Parallel()
+	server := startAPI(t, func(http.ResponseWriter, *http.Request) any {
+		return object{"rows": listRange(1, 100), "total": 200, "next": strings.Repeat("~", defaultMaxCursorBytes)}
+	})
+	opened := openConnector(t, server.url, cursorPaging+totalResponse+titleEntry)
+	_, next, err := fetchRows(t, opened, source.PageRequest{})
+	require.NoError(t, err)
+	assert.LessOrEqual(t, len(next.Value), opened.Capabilities().MaxCursorBytes)
+}
+
+func TestLongRunWithConstantInsertionsBeforeThePositionEnds(t *testing.T) {
+	forEachTimePaging(t, sortedAPI{rows: listSortedRows(0, 120, 120)}, sortedEntry{}, bothTieDeclarations, func(t *testing.T, paged *timePagedSource) {
+		reader, expectedIDs := newPageReader(api.OrderNewest, 20), paged.listIDs()
+		for pageCount := 0; pageCount == 0 || reader.request.PageToken != ""; pageCount++ {
+			require.Less(t, pageCount, 20, "the walk does not end")
+			reader.readRows(t, paged.node, 1)
+			require.NoError(t, reader.err)
+			paged.server.applyChange(func() { paged.rows = append(paged.rows, sortedRow{id: 1000 + pageCount}) })
+		}
+		reader.requireNoSilentFault(t, expectedIDs)
+	})
+}
+
+func TestLeadingRowsWithoutATimeInTheOppositeOrderHideNoResultCap(t *testing.T) {
+	t.Parallel()
+	mock := &sortedAPI{rows: listSortedRows(40, 150, 1), resultCap: 100}
+	server := startAPI(t, mock.serve)
+	for _, style := range []string{"keyset", "time", "offset"} {
+		for _, ordersTiesByID := range bothTieDeclarations {
+			entry := sortedEntry{style: style, ordersTiesByID: ordersTiesByID, filter: ", time_margin: 1h", settings: "null_keys: first"}
+			t.Run(style+","+strconv.FormatBool(ordersTiesByID), func(t *testing.T) {
+				forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+					reader := newPageReader(api.OrderNewest, 30)
+					reader.readToEnd(t, openEngine(openConnector(t, server.url, entry.format())))
+					reader.requireNoSilentFault(t, mock.listIDs())
+					require.ErrorContains(t, reader.err, "result cap")
+				})
+			})
+		}
+	}
+}

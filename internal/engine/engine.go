@@ -146,7 +146,7 @@ func (e *Engine) ListStaleSources() []string { return e.directory.ListStaleNames
 
 // Search returns one page. The caller releases it.
 func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchRequest) (*Page, error) {
-	ctx, planning, err := e.limiter.BeginPlanning(ctx, len(e.sources))
+	ctx, planning, err := e.limiter.BeginPlanning(ctx, caller.ID, len(e.sources))
 	if errors.Is(err, limiter.ErrOverloaded) {
 		return nil, newOverloadedProblem()
 	} else if err != nil {
@@ -157,6 +157,7 @@ func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchR
 	if err != nil {
 		return nil, err
 	}
+	current.planning = planning
 	isBackward := current.token.State.IsBackward
 	page, err := current.search(ctx, request.AllowIncomplete)
 	if isBackward {

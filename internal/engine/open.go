@@ -43,6 +43,8 @@ type openedWalk struct {
 	// uncertainValues holds the fields with a term that no cached list spells, once hasPrefetchedValues.
 	uncertainValues     []*fieldValues
 	hasPrefetchedValues bool
+	// planning is nil unless the request is for one page.
+	planning *limiter.Planning
 	// termReport is nil unless the request is a count with terms.
 	termReport *termReport
 	// lastCheckpoint is the latest checkpoint of a count that a request can hold.

@@ -40,6 +40,7 @@ type fieldValues struct {
 func (w *openedWalk) listUnknownValueNotices() (notices []api.SourceFailure) {
 	w.prefetchValues()
 	for _, values := range w.uncertainValues {
+		w.planning.End() // The lists may take a round trip, and a bookmark or a page without reads has no lease yet.
 		notices = append(notices, values.listNotices()...)
 	}
 	return notices

@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 )
@@ -70,7 +69,7 @@ const (
 type Limiter struct {
 	memoryLimit, maxBulkCapacity int64
 	metrics                      metrics
-	planningBytes                *semaphore.Weighted
+	planning                     *planningPool
 
 	mutex               sync.Mutex
 	capacity, hardLimit int64
@@ -81,7 +80,7 @@ type Limiter struct {
 // New returns the limiter of a process that may use memoryLimit bytes.
 func New(memoryLimit int64, registerer prometheus.Registerer) *Limiter {
 	limiter := &Limiter{memoryLimit: memoryLimit}
-	limiter.planningBytes = semaphore.NewWeighted(limiter.getShare(planningPercent))
+	limiter.planning = newPlanningPool(limiter.getShare(planningPercent))
 	limiter.maxBulkCapacity = min(limiter.getShare(bulkPercent), int64(runtime.GOMAXPROCS(0))*bulkBytesPerCore)
 	for pageClass := range classCount {
 		limiter.classes[pageClass] = class{maxWaiterCount: int(limiter.getShare(queuePercent) / PageOverheadBytes), accounts: map[string]*account{}}

@@ -2,8 +2,11 @@ package limiter
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 )
@@ -11,7 +14,7 @@ import (
 const (
 	// planningPercent bounds the pages that have a plan, and neither a lease nor an entry in the queue.
 	planningPercent = 4
-	// minPlanningCount pages may always plan at once, so that one caller's long queries do not stop the others.
+	// minPlanningCount pages may always plan at once, however many sources there are.
 	minPlanningCount = 64
 	// SourceOverheadBytes is the memory of one source's plan, two states and worker in a page that is not admitted yet.
 	SourceOverheadBytes = 2 << 10
@@ -22,29 +25,78 @@ type planningKey struct{}
 // Planning is the memory of a page from the start of its request until Admit has granted, queued or refused its lease. A page
 // knows its size only from its plan, so without this bound a burst would build thousands of plans outside every account.
 type Planning struct {
-	limiter   *Limiter
+	pool      *planningPool
+	caller    *planningCaller
 	byteCount atomic.Int64
 }
 
+// planningPool holds the memory of all Plannings. One caller gets at most half of it, so its queue does not delay the others.
+type planningPool struct {
+	capacity int64
+	bytes    *semaphore.Weighted
+	// mutex guards callerByID and each referenceCount.
+	mutex      sync.Mutex
+	callerByID map[string]*planningCaller
+}
+
+type planningCaller struct {
+	id             string
+	bytes          *semaphore.Weighted
+	referenceCount int
+}
+
+func newPlanningPool(capacity int64) *planningPool {
+	return &planningPool{capacity: capacity, bytes: semaphore.NewWeighted(capacity), callerByID: map[string]*planningCaller{}}
+}
+
+func (p *planningPool) retainCaller(id string) *planningCaller {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	caller := p.callerByID[id]
+	if caller == nil {
+		caller = &planningCaller{id: id, bytes: semaphore.NewWeighted(p.capacity / 2)}
+		p.callerByID[id] = caller
+	}
+	caller.referenceCount++
+	return caller
+}
+
+func (p *planningPool) releaseCaller(caller *planningCaller) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if caller.referenceCount--; caller.referenceCount == 0 {
+		delete(p.callerByID, caller.id)
+	}
+}
+
 // BeginPlanning waits for at most MaxWait until a page over sourceCount sources may plan. The first call of Admit with the
-// returned context ends the Planning, and the page must not wait for a source before that.
-func (l *Limiter) BeginPlanning(ctx context.Context, sourceCount int) (context.Context, *Planning, error) {
-	byteCount := min(PageOverheadBytes+int64(sourceCount)*SourceOverheadBytes, l.getShare(planningPercent)/minPlanningCount)
-	if !l.planningBytes.TryAcquire(byteCount) {
-		if err := l.waitForPlanning(ctx, byteCount); err != nil {
-			return nil, nil, err
+// returned context ends the Planning. A page that waits for a source before that must call End first.
+func (l *Limiter) BeginPlanning(ctx context.Context, callerID string, sourceCount int) (context.Context, *Planning, error) {
+	pool, deadline := l.planning, time.Now().Add(MaxWait)
+	byteCount := min(PageOverheadBytes+int64(sourceCount)*SourceOverheadBytes, pool.capacity/minPlanningCount)
+	planning := &Planning{pool: pool, caller: pool.retainCaller(callerID)}
+	err := l.acquirePlanningBytes(ctx, planning.caller.bytes, byteCount, deadline)
+	if err == nil {
+		if err = l.acquirePlanningBytes(ctx, pool.bytes, byteCount, deadline); err != nil {
+			planning.caller.bytes.Release(byteCount)
 		}
 	}
-	planning := &Planning{limiter: l}
+	if err != nil {
+		pool.releaseCaller(planning.caller)
+		return nil, nil, err
+	}
 	planning.byteCount.Store(byteCount)
 	return context.WithValue(ctx, planningKey{}, planning), planning, nil
 }
 
-func (l *Limiter) waitForPlanning(ctx context.Context, byteCount int64) error {
+func (l *Limiter) acquirePlanningBytes(ctx context.Context, available *semaphore.Weighted, byteCount int64, deadline time.Time) error {
+	if available.TryAcquire(byteCount) {
+		return nil
+	}
 	startTime := time.Now()
-	waitContext, cancel := context.WithTimeout(ctx, MaxWait)
+	waitContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := l.planningBytes.Acquire(waitContext, byteCount)
+	err := available.Acquire(waitContext, byteCount)
 	profile.GetPage(ctx).AddQueueTime(time.Since(startTime))
 	if err == nil || ctx.Err() != nil {
 		return err
@@ -53,10 +105,15 @@ func (l *Limiter) waitForPlanning(ctx context.Context, byteCount int64) error {
 	return ErrOverloaded
 }
 
-// End lets another page plan. Later calls do nothing.
+// End lets another page plan. Later calls do nothing, and p may be nil.
 func (p *Planning) End() {
+	if p == nil {
+		return
+	}
 	if byteCount := p.byteCount.Swap(0); byteCount > 0 {
-		p.limiter.planningBytes.Release(byteCount)
+		p.pool.bytes.Release(byteCount)
+		p.caller.bytes.Release(byteCount)
+		p.pool.releaseCaller(p.caller)
 	}
 }
 

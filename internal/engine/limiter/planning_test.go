@@ -11,11 +11,12 @@ func TestQueuedOrAdmittedPageLetsAnotherPlan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := New(testMemoryLimit, nil)
 		for range 10 * minPlanningCount {
-			ctx, _, err := limiter.BeginPlanning(t.Context(), 1000)
+			ctx, _, err := limiter.BeginPlanning(t.Context(), "a", 1000)
 			require.NoError(t, err)
 			queue(ctx, limiter, "a", Bulk, 1)
 		}
-		require.True(t, limiter.planningBytes.TryAcquire(limiter.getShare(planningPercent)))
+		require.True(t, limiter.planning.bytes.TryAcquire(limiter.getShare(planningPercent)))
+		require.Empty(t, limiter.planning.callerByID)
 	})
 }
 

@@ -121,9 +121,6 @@ func (e element) decodeMap(target reflect.Value) error {
 		target.Set(reflect.MakeMap(target.Type()))
 	}
 	for index := 0; index < len(e.Content); index += 2 {
-		if match := joinedKeyPattern.FindStringSubmatch(e.Content[index].Value); match != nil && e.Content[index].Style == 0 && e.Content[index+1].Tag == nullTag {
-			return e.withNode(e.Content[index]).errorf("a space must follow the colon after %q", match[1])
-		}
 		key, value := reflect.New(target.Type().Key()).Elem(), reflect.New(target.Type().Elem()).Elem()
 		if err := e.withNode(e.Content[index]).decode(key); err != nil {
 			return err

@@ -10,20 +10,30 @@ import (
 var (
 	joinedKeyPattern = regexp.MustCompile(`^([A-Za-z_][\w.-]*):[^/]`)
 	separatorPattern = regexp.MustCompile(`:(\s|$)`)
+	quotedKeyPattern = regexp.MustCompile(`^(?s:"(?:[^"\\]|\\.)*"|'(?:[^']|'')*')`)
+	commentPattern   = regexp.MustCompile(`\s#.*`)
 )
 
 // checkFlowEntry refuses the key at index of the mapping e if it is in braces and no colon follows it. YAML reads {a: b, c} as two keys, so
 // the value of a would lose its rest. The key may be part of a password, so the error omits it.
 func (x *expander) checkFlowEntry(e element, index int) error {
 	key, value := e.Content[index], e.Content[index+1]
-	if e.Style&yaml.FlowStyle == 0 || value.Tag != nullTag || value.Value != "" || separatorPattern.MatchString(x.getTextBetween(key, value)) {
+	if e.Style&yaml.FlowStyle == 0 || value.Tag != nullTag || value.Value != "" || x.hasSeparator(key, value) {
 		return nil
 	}
-	// The first key continues no value, and the decoders name a missing space.
-	if index == 0 || joinedKeyPattern.MatchString(key.Value) {
+	if match := joinedKeyPattern.FindStringSubmatch(key.Value); match != nil && key.Style == 0 {
+		return e.withNode(key).errorf("a space must follow the colon after %q", match[1])
+	}
+	if index == 0 { // The first key continues no value.
 		return nil
 	}
 	return e.withNode(key).errorf("a comma ends the value of %q inside braces; put the whole value in quotes, or a colon after the next key", e.Content[index-2].Value)
+}
+
+// hasSeparator reports whether a colon follows key, outside its quotes and outside comments.
+func (x *expander) hasSeparator(key, value *yaml.Node) bool {
+	text := quotedKeyPattern.ReplaceAllString(x.getTextBetween(key, value), "")
+	return separatorPattern.MatchString(commentPattern.ReplaceAllString(text, ""))
 }
 
 // getTextBetween returns the text from the start of first to the start of second.
@@ -37,7 +47,7 @@ func (x *expander) getTextBetween(first, second *yaml.Node) string {
 		if line == first.Line {
 			characters = characters[min(first.Column-1, len(characters)):]
 		}
-		text.WriteString(string(characters))
+		text.WriteString(string(characters) + "\n")
 	}
 	return text.String()
 }

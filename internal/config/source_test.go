@@ -26,7 +26,9 @@ type testOptions struct {
 func decodeTestOptions(t *testing.T, text string) (testOptions, error) {
 	t.Helper()
 	source, err := ParseSource("name: mail\ntype: native\n" + text)
-	require.NoError(t, err)
+	if err != nil {
+		return testOptions{}, err
+	}
 	options := testOptions{Port: 80}
 	err = source.DecodeOptions(&options)
 	return options, err

@@ -11,14 +11,14 @@ func ReplaceIDValues(text string, replace func(id string) string) string {
 	r := idReplacer{lexer: lexer{text: text}, replace: replace}
 	for r.skipSpace(); !r.isAtEnd(); r.skipSpace() {
 		switch character := r.peekCharacter(); {
+		case r.acceptIDSelector():
+			r.replaceValues()
 		case isQuote(character):
 			if _, err := r.readQuoted(); err != nil {
 				r.offset = len(text)
 			}
 		case isDelimiter(character) || strings.ContainsRune(minusSigns, character):
 			r.offset += utf8.RuneLen(character)
-		case r.acceptIDSelector():
-			r.replaceValues()
 		default:
 			r.offset += len(r.peekWord())
 		}
@@ -36,7 +36,11 @@ type idReplacer struct {
 
 func (r *idReplacer) acceptIDSelector() bool {
 	after := r.lexer
-	if !strings.EqualFold(after.readName(), "id") {
+	name := after.readName()
+	if name == "" && isQuote(after.peekCharacter()) {
+		name, _ = after.readQuoted() // An unclosed quote gives no name.
+	}
+	if !strings.EqualFold(name, "id") {
 		return false
 	}
 	hasColon := after.accept(":")
@@ -44,6 +48,7 @@ func (r *idReplacer) acceptIDSelector() bool {
 	if operator != OpEqual || !hasColon && !hasComparison {
 		return false
 	}
+	after.skipSpace() // The parser refuses that space, and the refusal is audited.
 	r.lexer = after
 	return true
 }

@@ -16,6 +16,8 @@ var expectedByIDQuery = map[string]string{
 	`id:((a) OR NOT (b c)) d`:            `id:(("A") OR NOT ("B" "C")) d`,
 	`id:(a* OR "b"* OR c) id:regex("d")`: `id:(a* OR "b"* OR "C") id:regex("d")`,
 	`"id:(" a ")" subject:id:b uid:c`:    `"id:(" a ")" subject:id:b uid:c`,
+	`"id":a “ID”:"b" "id" c`:             `"id":"A" “ID”:"B" "id" c`,
+	`id: "a/b" c`:                        `id: "A/B" c`,
 	`id>a id b`:                          `id>a id b`,
 	"id:(\"a\x01\" OR \"b":               "id:(\"A\x01\" OR \"b",
 }

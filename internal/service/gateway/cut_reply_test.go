@@ -22,11 +22,11 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 )
 
-// cutNextReply makes the next reply of remote end after the first half of its frames.
+// cutNextReply makes the next reply of remote end after the first half of its frames. If remote serves stripes, whole replies pass.
 func cutNextReply(t *testing.T, remote *testSite) (isCut *atomic.Bool) {
 	isCut = &atomic.Bool{}
 	remote.intercept.Store(new(func(_ int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if isCut.Swap(true) {
+		if remote.lacksStripes(request) || isCut.Swap(true) {
 			next.ServeHTTP(writer, request)
 			return
 		}
@@ -43,6 +43,10 @@ func cutNextReply(t *testing.T, remote *testSite) (isCut *atomic.Bool) {
 }
 
 func TestCutReplyChangesNoToken(t *testing.T) {
+	runWithAndWithoutStripes(t, checkCutReplyChangesNoToken)
+}
+
+func checkCutReplyChangesNoToken(t *testing.T, startNode nodeStarter) {
 	var entries []string
 	for seed, settings := range []federation.Settings{
 		{"max_page_size": 20}, {"cursor_style": "offset", "tie_rows": 30, "max_page_size": 30}, {"pushdown": "none", "ordered_by_id": true},
@@ -52,13 +56,16 @@ func TestCutReplyChangesNoToken(t *testing.T) {
 		entries = append(entries, entry)
 	}
 	remote := startSite(t, 2, entries...)
-	node := newEngine(t, remote.entries...)
+	node := startNode(remote)
 	for _, order := range allOrders {
 		request := api.SearchRequest{Query: "heron", Order: order, PageSize: new(20)}
 		for pageIndex := range 3 {
 			expected := fetchPage(t, node, request)
 			isCut := cutNextReply(t, remote)
 			actual := fetchPage(t, node, request)
+			for deadline := time.Now().Add(time.Minute); !isCut.Load() && remote.stripes.Load() != nil && time.Now().Before(deadline); {
+				actual = fetchPage(t, node, request) // A request has no stripes while their connections are opened or busy.
+			}
 			require.True(t, isCut.Load())
 			assert.Equal(t, listIDs(expected), listIDs(actual), "%s, page %d", order, pageIndex)
 			expectedInfo, _ := json.Marshal(expected.PageInfo)

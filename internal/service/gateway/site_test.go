@@ -24,13 +24,13 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/transport/stripe"
 )
 
 // testSite is a gateway in front of several sources, with one or more replicas.
@@ -41,6 +41,8 @@ type testSite struct {
 	requestCount, summaryCount atomic.Int64
 	// countByCaller maps a site.Request.CallerHash to an *atomic.Int64. A request that a page does not wait for can arrive after it.
 	countByCaller sync.Map
+	// stripes, if set, joins the stripes of each reply before the counters and intercept. Otherwise the site refuses stripes.
+	stripes atomic.Pointer[stripe.Table]
 	// intercept, if set, serves the site requests of each replica in place of next.
 	intercept atomic.Pointer[func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler)]
 }
@@ -95,12 +97,7 @@ func startSite(t testing.TB, replicaCount int, directEntries ...string) *testSit
 	require.NoError(t, err)
 	var urls []string
 	for replicaIndex := range replicaCount {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == "/"+native.GatewayStripePath {
-				// On a busy machine, loopback looks like a distant link. Its stripes would bypass the counters and intercept.
-				http.NotFound(writer, request)
-				return
-			}
+		server := httptest.NewServer(started.joinStripes(func(writer http.ResponseWriter, request *http.Request) {
 			isSiteRequest := request.URL.Path == "/_site"
 			if isSiteRequest {
 				started.countRequest(request)

@@ -16,7 +16,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
-// editSiteRequests passes each request to remote through edit, and each frame of its reply to observe.
+// editSiteRequests passes each request to remote through edit, and each frame of its reply to observe. If remote serves stripes, it
+// observes no whole reply.
 func editSiteRequests(t *testing.T, remote *testSite, edit func(*site.Request), observe func(*site.Frame)) {
 	remote.intercept.Store(new(func(_ int, writer http.ResponseWriter, sent *http.Request, next http.Handler) {
 		request, err := site.DecodeRequest(peekBody(sent))
@@ -25,7 +26,9 @@ func editSiteRequests(t *testing.T, remote *testSite, edit func(*site.Request), 
 		body := site.AppendRequest(nil, request)
 		reply := serveSiteRequest(t.Context(), next, body)
 		for _, frame := range readFrames(t, string(body), bytes.NewReader(reply)) {
-			observe(frame)
+			if !remote.lacksStripes(sent) {
+				observe(frame)
+			}
 		}
 		writer.Header().Set("Content-Type", native.SiteMediaType)
 		_, _ = writer.Write(reply)
@@ -33,13 +36,17 @@ func editSiteRequests(t *testing.T, remote *testSite, edit func(*site.Request), 
 }
 
 func TestWithheldContentChangesNoPage(t *testing.T) {
+	runWithAndWithoutStripes(t, checkWithheldContentChangesNoPage)
+}
+
+func checkWithheldContentChangesNoPage(t *testing.T, startNode nodeStarter) {
 	var entries []string
 	for index := range 12 {
 		_, entry := serveSimulator(t, federation.Settings{"seed": index + 1, "row_count": 20 + 30*index, "tie_rows": 1 + index%3*5})
 		entries = append(entries, entry)
 	}
 	remote := startSite(t, 1, entries...)
-	node := newEngine(t, remote.entries...)
+	node := startNode(remote)
 	var withheldCount atomic.Int64
 	readPages := func(order api.Order, editLimit func(*site.Stream)) (pages []string, maxRequestCount int64) {
 		editSiteRequests(t, remote, func(request *site.Request) {

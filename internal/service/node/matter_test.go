@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -27,6 +30,8 @@ type matterSource struct {
 	*httptest.Server
 	// failureOffset, if positive, is the first row that the source refuses.
 	failureOffset, servedRowCount atomic.Int64
+	// observe, if set, is called before each request is served.
+	observe atomic.Pointer[func(request *http.Request, offset, limit int)]
 }
 
 func startMatterSource(t *testing.T) *matterSource {
@@ -37,6 +42,9 @@ func startMatterSource(t *testing.T) *matterSource {
 			Limit  int
 		}
 		_ = json.NewDecoder(request.Body).Decode(&body)
+		if observe := s.observe.Load(); observe != nil {
+			(*observe)(request, body.Cursor, body.Limit)
+		}
 		end := min(body.Cursor+body.Limit, matterRowCount)
 		if offset := s.failureOffset.Load(); offset > 0 && int64(end) > offset {
 			writer.WriteHeader(http.StatusForbidden)
@@ -117,6 +125,51 @@ func TestTermReportReadsEachSourceOnce(t *testing.T) {
 	}, counts.CountsByTermAndSource)
 	assert.Equal(t, map[string]int64{"DWeiss": 1200, "U0417": 200, "bob": 1200, "": 200}, counts.CountsByCustodian)
 	assert.Contains(t, counts.CountsByTermAndCustodian, api.TermCount{Term: terms[1], Custodian: new("bob"), Count: 200})
+}
+
+// The source never answers the first request for its middle row, so the report needs a hedge.
+func TestTermReportReadsAgainOnlyWhatItHedges(t *testing.T) {
+	t.Parallel()
+	chat := startMatterSource(t)
+	entry := strings.Replace(chat.formatEntry("chat"), "hedging: off, ", "", 1)
+	node := newProcess(t, authNone+"source_timeout: 30s\nsources:\n"+entry).start()
+	var mutex sync.Mutex
+	var stallsNext bool
+	var distinctRowCount, duplicateCount int
+	isRequested := map[[2]int]bool{}
+	chat.observe.Store(new(func(request *http.Request, offset, limit int) {
+		mutex.Lock()
+		if limit > 1 && isRequested[[2]int{offset, limit}] { // A health probe reads one row.
+			duplicateCount++
+		} else if limit > 1 {
+			distinctRowCount += max(min(offset+limit, matterRowCount)-offset, 0)
+		}
+		isRequested[[2]int{offset, limit}] = true
+		stalls := stallsNext && offset <= matterRowCount/2 && matterRowCount/2 < offset+limit
+		stallsNext = stallsNext && !stalls
+		mutex.Unlock()
+		if stalls {
+			_, _ = io.Copy(io.Discard, request.Body) // The server notices a closed connection only after the body.
+			<-request.Context().Done()
+		}
+	}))
+	node.mustCount(api.SearchRequest{Query: "two"})
+	mutex.Lock()
+	singleRowCount := distinctRowCount
+	stallsNext, distinctRowCount = true, 0
+	clear(isRequested)
+	mutex.Unlock()
+	counts := node.mustCount(api.SearchRequest{Query: "NOT five", Terms: []string{"two", "three"}})
+	assert.Equal(t, []api.TermCount{{Term: "two", Count: 1200, UniqueCount: 800}, {Term: "three", Count: 800, UniqueCount: 400}}, counts.CountsByTerm)
+
+	metric := regexp.MustCompile(`(?m)^fedsearch_\w+_hedges_total\{.*"chat".*\} (\d+)$`).FindSubmatch(node.mustSend("/metrics", nil).body)
+	require.NotNil(t, metric)
+	hedgeCount, _ := strconv.Atoi(string(metric[1]))
+	mutex.Lock()
+	defer mutex.Unlock()
+	assert.Positive(t, duplicateCount)
+	assert.LessOrEqual(t, duplicateCount, hedgeCount)
+	assert.Equal(t, singleRowCount, distinctRowCount)
 }
 
 func TestTermReportResumesWithThePeopleOfItsStart(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/rawconn"
@@ -78,10 +79,13 @@ type Server struct {
 	isolation  isolationFilter
 }
 
+// ForcesNewLinks makes each new link use parity whatever its timing. Tests set it, since a process that is short of CPU uses no stripes.
+var ForcesNewLinks atomic.Bool
+
 // NewLink returns a link without servers. Each must begin a reply at once, and then write at least once in each maxWriteInterval.
 func NewLink(maxWriteInterval time.Duration) *Link {
 	l := &Link{id: rand.Text(), maxWriteInterval: maxWriteInterval, inspectPath: rawconn.InspectPath, maxSpacing: maxSpacing, selectShape: selectShape}
-	l.path.load = processLoad
+	l.path.load, l.path.isForced = processLoad, ForcesNewLinks.Load()
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }

@@ -42,6 +42,8 @@ type pathState struct {
 	// load is that of the process, and ownLoad that of this link, whose servers may be overloaded alone.
 	load    *loadMeter
 	ownLoad loadMeter
+	// isForced is the value of ForcesNewLinks when the link was created.
+	isForced bool
 	// roundTrip is the least recent time to the header of a reply, as of roundTripTime.
 	roundTrip     time.Duration
 	roundTripTime time.Time
@@ -80,6 +82,9 @@ func mayHaveLoss(path rawconn.Path) bool { return path.HasLoss || path.MinRoundT
 
 // getNeeds reports whether replies need parity, and whether they need stripes if they are large.
 func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
+	if s.isForced {
+		return true, true
+	}
 	isCongested := s.parityReplyCount > 0 && s.isFull() && s.queue.queuedShare > maxDividedShare
 	if isCongested || now.Before(s.suspensionEndTime) || s.getLateShare() > minOverloadShare {
 		return false, false
@@ -109,6 +114,9 @@ func (s *pathState) recordLoad(headerDelay time.Duration) {
 }
 
 func (s *pathState) getLateShare() float64 {
+	if s.isForced {
+		return 0
+	}
 	return max(s.load.getLateShare(), s.ownLoad.getLateShare())
 }
 

@@ -34,7 +34,7 @@ const (
 func TestPromisesHoldForAThousandSourcesWhileTheCatalogChanges(t *testing.T) {
 	checkScenario(t, scenario{
 		start: (*deployment).startLargeFederation, drawSearches: drawLargeSearches, listFaults: (*deployment).listCatalogFaults,
-		requiredEvidence: []string{"4 named failure: sources named with source_reconfigured"},
+		requiredEvidence: []string{"4 named failure: sources named with source_reconfigured", "3 kept position: tokens used after a catalog change"},
 	})
 }
 

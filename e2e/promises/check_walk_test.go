@@ -154,10 +154,43 @@ func (c *checker) checkPage(e *exchange) {
 	if e.move == moveBookmark && e.search.findLastChange(e.firstTick) > e.origin.lastTick {
 		c.addEvidence(promiseExactlyOnce, "bookmarks reopened after a change", 1)
 	}
+	c.addResumeEvidence(e)
 	c.checkSequence(e, &state.after)
 	if e.info.NextPageToken == "" {
 		c.checkEnd(e, state)
 	}
+}
+
+// addResumeEvidence counts the changes between the page e and the reply that held its token.
+func (c *checker) addResumeEvidence(e *exchange) {
+	if e.origin == nil {
+		return
+	}
+	for kind, events := range map[string][]interval{"a catalog change": c.catalogChanges, "a key rotation": c.keyRotations, "a replica fault": c.replicaFaults} {
+		if slices.ContainsFunc(events, interval{e.origin.end, e.start}.overlaps) {
+			c.addEvidence(promiseKeptPosition, "tokens used after "+kind, 1)
+		}
+	}
+	if e.move != moveNext || e.search.order == api.OrderInterleave || len(e.origin.rows) == 0 {
+		return
+	}
+	if last := e.origin.rows[len(e.origin.rows)-1]; last.hasChangedTie(e.origin.lastTick, e.firstTick) {
+		c.addEvidence(promiseExactlyOnce, "pages resumed among changed "+last.describeTies(), 1)
+	}
+}
+
+func (r *row) describeTies() string {
+	switch {
+	case r.time == 0 && r.source.class != federation.ClassSeekable:
+		return "ties without a time that are read by cursors"
+	case r.time == 0:
+		return "ties without a time that are read by ranges"
+	case !r.source.hasUnorderedTies:
+		return "ties that ids order"
+	case r.source.declaresNullKeys:
+		return "unordered ties with null_keys"
+	}
+	return "unordered ties without null_keys"
 }
 
 func addNames(names, added []string) []string {
@@ -230,18 +263,24 @@ func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow)
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat after a restart", 1)
 	case !received.source.hasChangedRows(state.after.firstTick, e.lastTick):
 		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has not changed", received.row)
+	case e.isExport && slices.ContainsFunc(state.after.rows, received.isOtherVersion):
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat that an export has in an earlier version", 1)
 	case e.search.lacksKey(received.source):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in an unordered source", 1)
-	case received.source.class != federation.ClassSeekable && e.search.order != api.OrderInterleave &&
-		received.hasChangedUntimedTie(state.after.firstTick, e.lastTick):
-		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in changed ties that include a row without a time", 1)
 	case received.hasChangedTie(state.after.firstTick, e.lastTick) && received.source.hasUnorderedTies:
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in unordered ties", 1)
 	case received.hasChangedTie(state.after.firstTick, e.lastTick) && canMarkOrderedTie(e, &state.after, received.row):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat in changed ties that ids order", 1)
+	case received.source.class != federation.ClassSeekable && e.search.order != api.OrderInterleave &&
+		received.hasChangedUntimedTie(state.after.firstTick, e.lastTick):
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat by the open bug of TestDeletedAnchorWithoutATimeMarksNoOrderedTie", 1)
 	default:
 		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has a key and no change of its ties explains that", received.row)
 	}
+}
+
+func (r deliveredRow) isOtherVersion(other deliveredRow) bool {
+	return r.source == other.source && r.id == other.id && r.row != other.row
 }
 
 // canMarkOrderedTie reports whether a change among the ties of r, which ids order, can mark r as documented.

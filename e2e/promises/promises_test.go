@@ -43,7 +43,10 @@ type scenario struct {
 func TestPromisesHoldWhileProcessesFailAndSourcesChange(t *testing.T) {
 	checkScenario(t, scenario{
 		start: (*deployment).startMixedFederation, drawSearches: drawSearches, listFaults: (*deployment).listProcessFaults,
-		requiredEvidence: []string{"3 kept position: pages after an interruption", "source limits: requests"},
+		requiredEvidence: []string{
+			"3 kept position: pages after an interruption", "3 kept position: tokens used after a key rotation", "source limits: requests",
+			"2 exactly once: pages resumed among changed unordered ties without null_keys",
+		},
 	})
 }
 
@@ -62,6 +65,8 @@ func checkScenario(t *testing.T, checked scenario) {
 	defer endFaultPhase()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	scripted := d.newScriptedClient(faultPhase)
+	earlyPage := scripted.fetchEarlyPage(ctx)
 	var tasks sync.WaitGroup
 	clients := d.startClients(ctx, faultPhase, &tasks, random, checked.drawSearches(random, d.sources), t.TempDir())
 	for _, inject := range []func(context.Context, *rand.Rand){d.changeSources, d.injectSourceFaults} {
@@ -77,13 +82,16 @@ func checkScenario(t *testing.T, checked scenario) {
 		}
 	}
 	endFaultPhase()
-	defer time.AfterFunc(completionTimeout, cancel).Stop()
+	completion := time.AfterFunc(completionTimeout, cancel)
 	tasks.Wait()
+	if completion.Stop() {
+		scripted.runScript(ctx, earlyPage)
+	}
 
 	c.keyRotations = d.keyRotations
 	c.catalogChanges, c.replicaFaults = d.catalogChanges, d.replicaFaults
 	c.nodeFaults = slices.Concat(d.ownerChanges, d.partitions)
-	for _, finished := range clients {
+	for _, finished := range append(clients, scripted) {
 		c.checkHistory(finished.history)
 		if last := finished.unserved; last != nil {
 			c.rejectReply(last, promiseKeptPosition, "the walk did not end within %v of the last fault: %v %s", completionTimeout, last.problem, last.defect)
@@ -148,6 +156,11 @@ func (c *checker) reportResult(t *testing.T, sources []*source, requiredEvidence
 	for _, kind := range append([]string{
 		"1 same page: bookmark pages compared", "2 exactly once: walks ended after a change", "2 exactly once: bookmarks reopened after a change",
 		"2 count: counts", "3 kept position: export batches and files",
+		"1 same page: first pages compared", "1 same page: next pages compared", "1 same page: previous pages compared",
+		"2 order: rows compared between walks", "2 previous page: pages", "4 named failure: sources named with unreachable",
+		"2 exactly once: pages resumed among changed ties that ids order",
+		"2 exactly once: pages resumed among changed unordered ties with null_keys",
+		"2 exactly once: pages resumed among changed ties without a time that are read by cursors",
 	}, requiredEvidence...) {
 		assert.Positive(t, c.evidence[kind], "the record has no case of %q", kind)
 	}

@@ -19,7 +19,10 @@ var siteLinks = [...]link.Settings{{Off: true}, {RoundTrip: 30 * time.Millisecon
 func TestPromisesHoldWhileGatewayReplicasFail(t *testing.T) {
 	checkScenario(t, scenario{
 		start: (*deployment).startReplicatedSites, drawSearches: drawSearches, listFaults: (*deployment).listReplicaFaults,
-		requiredEvidence: []string{"source limits: requests"},
+		requiredEvidence: []string{
+			"source limits: requests", "3 kept position: tokens used after a replica fault",
+			"2 exactly once: pages resumed among changed unordered ties without null_keys",
+		},
 	})
 }
 

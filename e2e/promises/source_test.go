@@ -165,6 +165,7 @@ func drawSettings(random *rand.Rand, index int) sourceSettings {
 	case 1:
 		settings.hasUnorderedTies = true
 		settings.hasRowsWithoutTime = false
+		settings.declaresNullKeys = index%12 == 1
 		settings.paging = drawOne(random, pagingOffset, pagingHiddenOffset)
 		settings.distinctTimeCount = drawOne[int64](random, 200, 40, 8)
 	case 2:

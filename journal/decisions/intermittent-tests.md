@@ -62,7 +62,7 @@ Two tests of stripes failed a run of the checks. The packages of the services, t
 
 | failure | rate | cause | fix |
 | --- | --- | --- | --- |
-| `TestCutReplyChangesNoToken` saw no site request. | once | Probably stripes, which bypassed the test's handler: on a busy machine, loopback looked like a distant link. | The test's site refuses stripes. |
+| `TestCutReplyChangesNoToken` saw no site request. | once | Probably stripes, which bypassed the test's handler: on a busy machine, loopback looked like a distant link. | The test's site refuses stripes, and [a second case forces them](../bugs/tests/checks-without-evidence.md). |
 | `TestReplyWhoseStripeMissesTheJoinTimeoutIsSentWhole` got a reply. | once | It slept 200 ms longer than a timer that had started late. | It waits until the reply is abandoned. |
 | `TestReplicasShareTheLimitsOfASource` stalled for 60 s. | in 5 of 12 processes on 4 cores | Two new replicas both claimed the source, and each waited for the other to join. **This was a product bug.** | `TestNewNodesThatBothClaimASourceDoNotWaitForEachOther` |
 | The same test saw two requests for one slot. | in most of those processes | Probably a replica was silent for a second, which counts as a partition. | It does not run beside other tests. |

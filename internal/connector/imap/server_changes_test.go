@@ -17,6 +17,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -51,6 +52,13 @@ func TestDateThatDovecotWrapsIsFound(t *testing.T) {
 			checkAllOrders(t, entry, "*", listUIDs(len(messages)))
 		})
 	}
+}
+
+func TestDateThatWrapsIntoTheDecadeOfItsCommentIsFound(t *testing.T) {
+	knownbug.Run(t, "the mail is missing", func(t *testing.T) {
+		entry := testserver.StartDovecot(t).CreateMailbox(t, "A", []string{"Date: 7 Mar 2290 10:20:30 +0000 (not 2019)\r\n\r\nbody\r\n"})
+		assert.Len(t, conformance.SearchIDs(t, openConnector(t, entry), "time>2030-01-01"), 1, "the mail is missing")
+	})
 }
 
 func TestIndexThatIsBuiltDuringASearchExcludesNoMatch(t *testing.T) {

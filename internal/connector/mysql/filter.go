@@ -203,11 +203,11 @@ func formatIndexedEquality(searched field, predicates []*query.Predicate) string
 		if spellings == nil || predicate.IsLenientAtSource {
 			return ""
 		}
+		if searched.hasSecondDecoding {
+			spellings = store.AppendDoubleEncodings(spellings)
+		}
 		for _, text := range spellings {
 			literals = append(literals, searched.formatCollatedLiteral(text))
-			if searched.hasSecondDecoding && hasNonASCII(text) {
-				literals = append(literals, searched.formatCollatedLiteral(encodeAgain(text)))
-			}
 		}
 	}
 	return searched.quoteName() + " IN (" + strings.Join(literals, ", ") + ")"

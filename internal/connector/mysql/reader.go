@@ -97,10 +97,10 @@ func (r *rowReader) readRow(values [][]byte) error {
 	for index, each := range r.selected {
 		if value, isOverlong := values[3+2*index], values[4+2*index]; string(isOverlong) == "1" {
 			r.builder.AddOverlongMember(each.Name)
+		} else if converted := each.convertValue(value, &r.builder); each.hasSecondDecoding {
+			r.builder.AddMemberWithSecondDecoding(each.Name, each.FieldType, converted, r.request.Residual)
 		} else {
-			converted := each.convertValue(value, &r.builder)
 			r.builder.AddMember(each.Name, converted)
-			r.addSecondDecodings(each, converted)
 		}
 	}
 	if err := r.builder.BuildRow(key.ID, &r.row.Record); err != nil {

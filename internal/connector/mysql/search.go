@@ -122,7 +122,7 @@ func (f *filterFormatter) listExceptions(searched field, predicates []*query.Pre
 		isUnusual += " OR " + f.formatRegexpMatch(value, unusualExpression)
 	}
 	if searched.hasSecondDecoding {
-		isUnusual += " OR " + f.formatRegexpMatch(value, doubleEncodingExpression)
+		isUnusual += " OR " + f.formatRegexpMatch(value, store.DoubleEncodingExpression)
 	}
 	return append(conditions, fmt.Sprintf("LENGTH(%s) > CHAR_LENGTH(%[1]s) AND (%s)", value, isUnusual))
 }

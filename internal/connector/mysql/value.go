@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
@@ -32,13 +33,10 @@ func (f field) convertValue(value []byte, builder *store.RowBuilder) []byte {
 	switch {
 	case isJSON:
 		elements, isArray = listScalars(value)
+	case f.hasBooleanWord:
+		elements, isArray = append(elements, strconv.AppendBool(nil, string(value) != "0")), true
 	case isArray:
 		elements = bytes.FieldsFunc(value, func(character rune) bool { return character == ',' })
-	}
-	for _, element := range elements {
-		if spellings := f.listOtherSpellings(element); spellings != nil {
-			elements, isArray = append(elements, spellings...), true
-		}
 	}
 	var unreadable [][]byte
 	for index, element := range elements {

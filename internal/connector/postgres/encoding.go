@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 	"unicode/utf8"
+
+	"github.com/fedsearch/fedsearch/internal/connector/common/store"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A server that is not in UTF-8 fails a statement on a byte that has no Unicode character, and on a JSON escape that has no
@@ -38,6 +42,19 @@ var undefinedBytesByEncoding = map[string]string{
 	"WIN1255":    `\x81\x8a\x8c-\x90\x9a\x9c-\x9f\xca\xd9-\xdf\xfb\xfc\xff`,
 	"WIN1257":    `\x81\x83\x88\x8a\x8c\x90\x98\x9a\x9c\x9f\xa1\xa5`,
 	"WIN1258":    `\x81\x8a\x8d-\x90\x9a\x9d\x9e`,
+}
+
+// selectDecodings returns t, or a copy in which the fields that request searches are also read as UTF-8.
+func (t *table) selectDecodings(request source.PageRequest) *table {
+	if t.locale.serverEncoding != "LATIN1" && t.locale.serverEncoding != "WIN1252" {
+		return t
+	}
+	selected := *t
+	selected.fields = slices.Clone(t.fields)
+	for index, current := range selected.fields {
+		selected.fields[index].hasSecondDecoding = store.NeedsSecondDecoding(request, current.name, current.fieldType)
+	}
+	return &selected
 }
 
 // substituteByte masks an undefined byte. JSON text holds a control character only as an escape.

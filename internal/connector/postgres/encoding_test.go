@@ -136,3 +136,15 @@ func TestUndefinedCharacterInAnIDOfAnotherTypeBlocksNoRow(t *testing.T) {
 		conformance.CheckWalks(t, connector, api.SearchRequest{Query: "zebra"}, ids)
 	}
 }
+
+func TestUTF8InASingleByteDatabaseIsFound(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	for _, encoding := range []string{"LATIN1", "WIN1252"} {
+		connector := f.openEncodedTable(t, encoding, fmt.Sprintf(`SELECT id, convert_from(stored::bytea, '%s')
+			FROM (VALUES (1, 'M\303\274ller'), (2, 'M\374ller'), (3, 'M\303\234LLER'), (4, 'Miller')) AS samples(id, stored)`, encoding))
+		conformance.CheckSearches(t, connector, map[string]string{"müller": "1 2 3", "tag:müller": "1 2 3", "tag:mü*": "1 2 3", "tag:miller": "4"})
+		request := conformance.NewRequest(t, connector, "tag:müller")
+		request.RuleRevision = source.RuleRevisionFormat6
+		assert.Equal(t, []string{"2"}, conformance.ListIDs(conformance.ReadRows(t, connector, request)), "a stored walk keeps its rows")
+	}
+}

@@ -21,6 +21,8 @@ type field struct {
 	locale locale
 	// roundsTime is true for the field by which rows sort, unless the walk has source.KeyRulesTruncatedTime.
 	roundsTime bool
+	// hasSecondDecoding is set by selectDecodings.
+	hasSecondDecoding bool
 	// A float is written in digits unless the server's text of it is LIKE one of exponentTerms, which need no quoting.
 	exponentTerms []string
 }

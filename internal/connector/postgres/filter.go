@@ -267,6 +267,9 @@ func (s *statement) bindArray(values []string) string {
 
 // formatEquality relies on the collation "C", in which lower changes only ASCII letters.
 func (f *filterFormatter) formatEquality(field field, spellings []string) string {
+	if field.hasSecondDecoding {
+		spellings = store.AppendDoubleEncodings(spellings)
+	}
 	return field.formatAny(func(value string) string {
 		value = "lower(" + value + ` COLLATE "C")`
 		if !f.table.locale.isUTF8() {

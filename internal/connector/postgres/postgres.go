@@ -147,7 +147,8 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 		if err := s.reportStreamFormat(ctx, &request); err != nil {
 			return source.Cursor{}, err
 		}
-		t := s.table.selectTimeRule(request.KeyRules == source.KeyRulesTruncatedTime).selectFloatFormat(query.And(request.Filter, request.Residual))
+		t := s.table.selectTimeRule(request.KeyRules == source.KeyRulesTruncatedTime).selectFloatFormat(query.And(request.Filter, request.Residual)).
+			selectDecodings(request)
 		var selection statement
 		if ids != nil {
 			selection = t.buildLocatorStatement(request, slices.Clone(ids))
@@ -159,7 +160,7 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 			selection = t.buildPageStatement(indexes, request, after)
 		}
 		reader := rowReader{table: t, fields: t.selectFields(request), page: keyset.NewPage(request, after, c.capabilities, t.compareIDs), emit: emit}
-		reader.builder.MaxRowBytes = t.maxRowBytes
+		reader.builder.MaxRowBytes, reader.residual = t.maxRowBytes, request.Residual
 		if len(t.listUnparsedFields(request.Filter)) > 0 {
 			reader.matcher = match.Compile(request.Filter)
 		}

@@ -20,10 +20,11 @@ type rowReader struct {
 	fields []field
 	page   *keyset.Page
 	// matcher, if set, decides on the rows with a value that the server could not compare.
-	matcher *match.Matcher
-	emit    func(*source.Row)
-	builder store.RowBuilder
-	row     source.Row
+	matcher  *match.Matcher
+	residual query.Filter
+	emit     func(*source.Row)
+	builder  store.RowBuilder
+	row      source.Row
 }
 
 func isTrue(value []byte) bool { return slices.Equal(value, []byte{1}) }
@@ -87,5 +88,9 @@ func (r *rowReader) addField(field field, value, unreadableValue []byte) {
 			break
 		}
 	}
-	r.builder.AddMember(field.name, value)
+	if field.hasSecondDecoding {
+		r.builder.AddMemberWithSecondDecoding(field.name, field.fieldType, value, r.residual)
+	} else {
+		r.builder.AddMember(field.name, value)
+	}
 }

@@ -27,12 +27,11 @@ type member struct {
 type RowBuilder struct {
 	// MaxRowBytes, if positive, is the length beyond which a row loses its longest members.
 	MaxRowBytes int
-	// Readings is the member query.ReadingsMember of the next row.
-	Readings match.Readings
 
 	builder           record.Builder
 	withheldNames     []string
 	members           []member
+	readings          match.Readings
 	unsearchableParts []string
 	unparsedValues    map[string]json.RawMessage
 }
@@ -70,7 +69,7 @@ func (b *RowBuilder) BuildRow(id string, target *record.Record) error {
 		b.unsearchableParts = b.unsearchableParts[:0]
 		b.withheldNames = b.withheldNames[:0]
 		clear(b.unparsedValues)
-		b.Readings = nil
+		b.readings = nil
 	}()
 	if err := b.joinValidMembers(id, target); err != nil || b.MaxRowBytes == 0 {
 		return err
@@ -111,7 +110,7 @@ func (b *RowBuilder) joinMembers(id string, members []member, target *record.Rec
 		}
 		b.builder.AddJSON(query.UnparsedValuesMember, value)
 	}
-	if readings := b.Readings.Encode(); readings != nil {
+	if readings := b.readings.Encode(); readings != nil {
 		b.builder.AddJSON(query.ReadingsMember, readings)
 	}
 	return b.builder.Finish(target)

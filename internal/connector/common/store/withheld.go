@@ -27,8 +27,8 @@ func (b *RowBuilder) withholdLongMembers(id string, target *record.Record) error
 		}
 		return len(candidate.value)
 	}
-	if len(target.JSON) > b.MaxRowBytes && len(b.Readings) > 0 {
-		b.Readings = b.Readings.DropPassages()
+	if len(target.JSON) > b.MaxRowBytes && len(b.readings) > 0 {
+		b.readings = b.readings.DropPassages()
 		if err := b.joinMembers(id, b.members, target); err != nil {
 			return err
 		}

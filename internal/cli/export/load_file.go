@@ -13,14 +13,16 @@ const (
 	loadFileNewline   = "®"
 )
 
+const loadFileNewlineSubstitute = "(R)"
+
 var loadFileColumns = []string{
 	"BEGDOC", "ENDDOC", "BEGATTACH", "ENDATTACH", "PARENTDOC", "CUSTODIAN", "SOURCE", "SOURCEID", "DATETIME", "FROM", "TO", "CC", "BCC",
 	"SUBJECT", "MESSAGEID", "THREAD", "FILENAME", "FILESIZE", "MD5", "SHA256", "TEXTSHA256", "EXCEPTIONS", "NATIVEPATH", "TEXTPATH",
 }
 
-// loadFileReplacer writes the quote as its capital letter, since the readers of the format do not agree on an escape.
+// loadFileReplacer substitutes the delimiters in a value, since the readers of the format do not agree on an escape.
 var loadFileReplacer = strings.NewReplacer(
-	loadFileQuote, "Þ", "\r\n", loadFileNewline, "\r", loadFileNewline, "\n", loadFileNewline,
+	loadFileQuote, "Þ", loadFileNewline, loadFileNewlineSubstitute, "\r\n", loadFileNewline, "\r", loadFileNewline, "\n", loadFileNewline,
 	"\u0085", loadFileNewline, "\u2028", loadFileNewline, "\u2029", loadFileNewline,
 )
 
@@ -31,6 +33,11 @@ func formatLoadFileValue(value string) string {
 		}
 		return character
 	}, loadFileReplacer.Replace(value))
+}
+
+// isLoadFileValue reports whether stored is how a load file holds value. Version 0.7.0 wrote loadFileNewline unchanged.
+func isLoadFileValue(stored, value string) bool {
+	return stored == formatLoadFileValue(value) || stored == formatLoadFileValue(strings.ReplaceAll(value, loadFileNewline, "\u2028"))
 }
 
 func appendLoadFileLine(buffer []byte, values []string) []byte {

@@ -50,9 +50,11 @@ type Production struct {
 	// LastControlNumber is empty without a document.
 	LastControlNumber string `json:"last_control_number,omitempty"`
 	// ExceptionCount counts the documents with a value in EXCEPTIONS, and MissingNativeCount those without a native.
-	ExceptionCount     int64  `json:"exception_count"`
-	MissingNativeCount int64  `json:"missing_native_count"`
-	Directory          string `json:"directory"`
+	ExceptionCount     int64 `json:"exception_count"`
+	MissingNativeCount int64 `json:"missing_native_count"`
+	// MissingAttachmentCount counts the attachments that rows name and that their originals do not hold.
+	MissingAttachmentCount int64  `json:"missing_attachment_count,omitempty"`
+	Directory              string `json:"directory"`
 }
 
 type productionCheckpoint struct {
@@ -95,7 +97,7 @@ func runProduction(ctx context.Context, server *client.Client, options Options) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, closeOutput(output)) }()
-	p := &producer{exporter: &exporter{Options: options, output: output, digest: sha256.New()}}
+	p := &producer{exporter: &exporter{Options: options, server: server, output: output, digest: sha256.New()}}
 	if p.root, err = os.OpenRoot(filepath.Dir(options.OutputPath)); err != nil {
 		return nil, err
 	}
@@ -142,6 +144,9 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 		return nil, err
 	}
 	if err := p.verifyProducedRows(); err != nil {
+		return nil, err
+	}
+	if p.sourceInfoByName, err = p.fetchSourceInfo(ctx); err != nil {
 		return nil, err
 	}
 	if err := p.writeDocuments(ctx, manifest); err != nil {

@@ -58,7 +58,7 @@ func (p *producer) verifyProducedRows() error {
 		if err := items.Decode(&item); err != nil && !errors.Is(err, io.EOF) {
 			return fmt.Errorf("read the item list: %w", err)
 		}
-		if getValue("SOURCE") != formatLoadFileValue(item.Source) || getValue("SOURCEID") != formatLoadFileValue(item.ID) {
+		if !isLoadFileValue(getValue("SOURCE"), item.Source) || !isLoadFileValue(getValue("SOURCEID"), item.ID) {
 			return fmt.Errorf("%q is not the export from which document %s was produced; restore the directory as the last run has left it",
 				p.OutputPath+workSuffix, getValue("BEGDOC"))
 		}

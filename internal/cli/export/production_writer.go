@@ -37,7 +37,8 @@ type family struct {
 	item Item
 	// rowText is the line of the row in the export.
 	rowText []byte
-	// The remaining members are the result of writeFamily.
+	// missingAttachmentCount is a result of listDocuments, and the remaining members are that of writeFamily.
+	missingAttachmentCount        int64
 	lines                         []byte
 	documentCount, exceptionCount int64
 }
@@ -114,7 +115,7 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family) error 
 			select {
 			case firstIndex := <-ownStart:
 				nextStart <- firstIndex + int64(len(documents))
-				return cmp.Or(ctx.Err(), p.writeFamily(ctx, current, documents, firstIndex))
+				return cmp.Or(ctx.Err(), p.writeFamily(current, documents, firstIndex))
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -130,6 +131,7 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family) error 
 		production.RowCount++
 		production.DocumentCount += current.documentCount
 		production.ExceptionCount += current.exceptionCount
+		production.MissingAttachmentCount += current.missingAttachmentCount
 		production.LastControlNumber = production.formatNumber(production.DocumentCount - 1)
 		if current.item.OriginalError != "" {
 			production.MissingNativeCount++
@@ -158,7 +160,7 @@ func (p *producer) syncProgress() error {
 	return p.saveProgress()
 }
 
-func (p *producer) writeFamily(ctx context.Context, current *family, documents []*document, firstIndex int64) error {
+func (p *producer) writeFamily(current *family, documents []*document, firstIndex int64) error {
 	numbering := p.Numbering
 	for offset, each := range documents {
 		index := firstIndex + int64(offset)
@@ -171,7 +173,7 @@ func (p *producer) writeFamily(ctx context.Context, current *family, documents [
 			values["PARENTDOC"] = numbering.formatNumber(firstIndex + int64(each.parentOffset))
 		}
 		maps.Copy(values, each.valueByColumn)
-		if err := p.writeDocumentFiles(ctx, each, index, values); err != nil {
+		if err := p.writeDocumentFiles(each, index, values); err != nil {
 			return fmt.Errorf("document %s: %w", values["BEGDOC"], err)
 		}
 		if values["EXCEPTIONS"] = strings.Join(each.exceptions, "; "); len(each.exceptions) > 0 {
@@ -184,17 +186,13 @@ func (p *producer) writeFamily(ctx context.Context, current *family, documents [
 }
 
 // writeDocumentFiles writes the native and the text, and adds their columns to values. Only the control number names a file.
-func (p *producer) writeDocumentFiles(ctx context.Context, each *document, index int64, values map[string]string) error {
+func (p *producer) writeDocumentFiles(each *document, index int64, values map[string]string) error {
 	getPath := func(kind, extension string) string {
 		return path.Join(p.progress.Production.Directory, kind, fmt.Sprintf("%04d", index/rowsPerDirectory+1), values["BEGDOC"]+extension)
 	}
-	text, err := each.extractText(ctx)
-	if err != nil {
-		return err
-	}
-	textPath, textHash := getPath("TEXT", ".txt"), sha256.Sum256([]byte(text))
+	textPath, textHash := getPath("TEXT", ".txt"), sha256.Sum256([]byte(each.text))
 	values["TEXTPATH"], values["TEXTSHA256"] = strings.ReplaceAll(textPath, "/", `\`), hex.EncodeToString(textHash[:])
-	if err := p.createFile(textPath, strings.NewReader(text)); err != nil || each.lacksNative {
+	if err := p.createFile(textPath, strings.NewReader(each.text)); err != nil || each.lacksNative {
 		return err
 	}
 	nativePath := getPath("NATIVES", each.getExtension())

@@ -11,6 +11,17 @@ type People struct {
 	Addresses, Names []string
 	// LacksAddress is true if a party has a name, or a distinguished name of Exchange, and no address.
 	LacksAddress bool
+	// listsBareNames adds to Addresses the name of each party that has no address, or only a substitute.
+	listsBareNames bool
+}
+
+// ListParties returns the addresses in the header field fieldName, and the names of the parties that lack one.
+func (p *Part) ListParties(fieldName string) []string {
+	people := People{listsBareNames: true}
+	for _, value := range p.Header.Values(fieldName) {
+		people.addField(p.transcodeValue(value))
+	}
+	return people.Addresses
 }
 
 var (
@@ -43,6 +54,12 @@ func (p *People) addField(value string) {
 			p.LacksAddress = p.LacksAddress || !undisclosedPattern.MatchString(p.Names[nameCount])
 		}
 		p.LacksAddress = p.LacksAddress || slices.ContainsFunc(p.Addresses[addressCount:], isSubstituteAddress)
+		if p.listsBareNames && !isGroupName {
+			hasAddress := slices.ContainsFunc(p.Addresses[addressCount:], func(address string) bool { return !isSubstituteAddress(address) })
+			if !hasAddress || slices.Contains(mailbox, ",") { // A comma outside quotes may follow another party.
+				p.Addresses = slices.Insert(p.Addresses, addressCount, p.Names[nameCount:]...)
+			}
+		}
 		mailbox = mailbox[:0]
 	}
 	style := detectListStyle(tokens)
@@ -58,6 +75,9 @@ func (p *People) addField(value string) {
 	if rest != "" {
 		// Its words stay searchable, and every address is a possible match.
 		p.Names, p.LacksAddress = append(p.Names, DecodeWords(rest)), true
+		if p.listsBareNames {
+			p.Addresses = append(p.Addresses, DecodeWords(rest))
+		}
 	}
 }
 

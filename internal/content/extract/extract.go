@@ -86,8 +86,8 @@ type Extractor struct {
 	Memory *Memory
 	// MaxFileMemoryBytes, unless 0, bounds the content, the working memory and the text of one file together.
 	MaxFileMemoryBytes int
-	// outlookItem is set by ReadOutlookItem.
-	outlookItem *OutlookItem
+	// document is set by ReadDocument.
+	document *Document
 	// OCR, unless nil, reads images and scanned pages.
 	OCR *ocr.Recognizer
 
@@ -152,7 +152,7 @@ func (e *Extractor) readWithLock(ctx context.Context, file File, unitCount int64
 	x := extraction{
 		ctx: ctx, extractor: e, remainingMemoryBytes: memoryBytes, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes,
 	}
-	err := x.addPart(file.Name, func() error { return x.readFile(file) })
+	err := x.addPart(file.Name, func() error { return x.readRootFile(file) })
 	x.refund(memoryBytes - x.remainingMemoryBytes)
 	if err := cmp.Or(x.memoryErr, err, ctx.Err()); err != nil {
 		return Result{}, err

@@ -154,9 +154,7 @@ func (x *extraction) readMessage(raw []byte) error {
 func (x *extraction) readParsedMessage(message *email.Part) error {
 	prefix := x.part.name + "/"
 	message.ReadsImages, message.Account = x.extractor.OCR != nil, x.newAccount()
-	content, err := message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
-		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
-	})
+	content, err := x.extractMessage(message, prefix)
 	if err := x.recordFailure(err); err != nil {
 		return err
 	}
@@ -175,4 +173,14 @@ func (x *extraction) readParsedMessage(message *email.Part) error {
 		}
 	}
 	return nil
+}
+
+// extractMessage adds a part, whose name starts with prefix, for each attached file that the caller of ReadDocument does not read itself.
+func (x *extraction) extractMessage(message *email.Part, prefix string) (email.Content, error) {
+	if document := x.extractor.document; document.isRootMessage(x.part.name) {
+		return document.separateMessage(x.ctx, message)
+	}
+	return message.ExtractWithHeader(func(name, mediaType string, body []byte) ([]email.Attachment, []string, error) {
+		return nil, nil, x.addPart(prefix+name, func() error { return x.readFile(File{name, mediaType, body}) })
+	})
 }

@@ -57,7 +57,7 @@ func (s *microsoftSink) AddPicture(area float64) {
 }
 
 func (s *microsoftSink) AddFile(name string, content []byte) error {
-	if s.x.extractor.outlookItem.takeFile(s.x.part.name, name, content) {
+	if s.x.extractor.document.takeFile(s.x.part.name, name, content) {
 		return nil
 	}
 	return s.x.addPart(s.x.part.name+"/"+name, func() error { return s.x.readFile(File{Name: name, Content: content}) })
@@ -68,7 +68,6 @@ func (s *microsoftSink) AddPart(name string, read func(microsoft.Sink) error) er
 }
 
 func (s *microsoftSink) AddMessage(message *email.Part, readAttachments func() error) error {
-	s.x.extractor.outlookItem.takeMessage(s.x.part.name, message)
 	defer s.x.setMessageDate(len(s.x.result.Dates), s.x.result.MissingDateReason, message)
 	if err := s.x.recordFailure(s.x.readParsedMessage(message)); err != nil {
 		return err

@@ -24,6 +24,11 @@ var (
 		name string
 		tag  int
 	}{{"To", 0x0e04}, {"Cc", 0x0e03}, {"Bcc", 0x0e02}}
+	// identifierFields holds the properties that identify a message and its ancestors. A sent message has no transport header.
+	identifierFields = []struct {
+		name string
+		tag  int
+	}{{"Message-ID", tagInternetMessageID}, {"References", 0x1039}, {"In-Reply-To", 0x1042}}
 
 	lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 	quoteReplacer     = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
@@ -51,7 +56,12 @@ func (m *messageReader) buildHeader() *email.Part {
 	} else if subject != "" && subject != email.DecodeWords(header.Get("Subject")) {
 		header.Add("Subject", subject)
 	}
-	m.writeNote(m.takeString(m.properties, tagInternetMessageID))
+	for _, field := range identifierFields {
+		value := m.takeString(m.properties, field.tag)
+		if m.writeNote(value); value != "" && len(value) <= chunkBytes && header.Get(field.name) == "" {
+			header.Set(field.name, lineBreakReplacer.Replace(value))
+		}
+	}
 	for _, tag := range []int{tagSubmitTime, tagDeliveryTime, tagCreationTime} {
 		_, hasDate := email.ParseDate(header)
 		if date, isSet := parseFileTime(m.getBytes(tag)); isSet && !hasDate {

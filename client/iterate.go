@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 )
@@ -11,9 +12,9 @@ import (
 // IteratePages yields each page from request to the end of the results, empty ones too. An error ends the
 // iteration, and the NextPageToken of the last page resumes it.
 //
-// With AllowIncomplete, a page whose stop reason is api.StopUnavailable is followed by a source_failed error that
-// names the sources which still have rows. So an iteration that ends without an error has read every source that
-// was not dropped.
+// With AllowIncomplete, a page whose stop reason is api.StopUnavailable, or a last page that lacks a source, is followed
+// by a source_failed error that names the sources which still have rows. So an iteration that ends without an error has
+// read every source that was not dropped.
 //
 // The pages lack the rows that the walk repeats, as WithLedger describes. RowOffset still counts them.
 func (c *Client) IteratePages(ctx context.Context, request api.SearchRequest) iter.Seq2[*api.Page, error] {
@@ -52,13 +53,18 @@ func (c *Client) fetchPages(ctx context.Context, request api.SearchRequest) iter
 	return func(yield func(*api.Page, error) bool) {
 		for next := request; ; {
 			page, err := c.Search(ctx, next)
-			if !yield(page, err) || err != nil || page.NextPageToken == "" {
+			if !yield(page, err) || err != nil {
 				return
 			}
-			if page.StopReason == api.StopUnavailable {
+			isLast := page.NextPageToken == ""
+			lacksSource := slices.ContainsFunc(page.UnavailableSources, func(failure api.SourceFailure) bool { return failure.Code != api.SourceDropped })
+			if isLast && lacksSource || !isLast && page.StopReason == api.StopUnavailable {
 				problem := api.NewProblem(api.CodeSourceFailed, "only unavailable sources remain")
 				problem.Sources = page.UnavailableSources
 				yield(nil, problem)
+				return
+			}
+			if isLast {
 				return
 			}
 			next = continueRequest(request, page.NextPageToken)

@@ -17,6 +17,29 @@ SERVER = os.environ.get("FEDSEARCH_SERVER", "http://127.0.0.1:8080")
 MAX_ATTEMPT_COUNT = 8
 
 
+class Number(str):
+    """The text of a JSON number, which a float would round."""
+
+
+def encode_value(value):
+    if isinstance(value, dict):
+        return "{" + ",".join(f"{json.dumps(name)}:{encode_value(member)}" for name, member in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ",".join(map(encode_value, value)) + "]"
+    return value if isinstance(value, Number) else json.dumps(value)
+
+
+def lock_output(output):
+    """The lock ends with the process."""
+    try:
+        if os.name == "posix":
+            import fcntl
+
+            fcntl.flock(output, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        sys.exit(f"another run is writing {output.name}")
+
+
 def fetch_page(body):
     """Every request is safe to repeat, and an error never invalidates its token."""
     request = urllib.request.Request(SERVER + "/v1/search", json.dumps(body).encode(), {"Content-Type": "application/json"})
@@ -26,7 +49,7 @@ def fetch_page(body):
         delay = 0.2 * 2**attempt
         try:
             with urllib.request.urlopen(request, timeout=300) as response:
-                return json.load(response)
+                return json.load(response, parse_int=Number, parse_float=Number)
         except urllib.error.HTTPError as error:
             failure = error.read().decode(errors="replace")
             if error.code < 500 and error.code != 429:
@@ -47,33 +70,34 @@ def save_checkpoint(path, checkpoint):
     os.replace(path + ".new", path)
 
 
-def download(query, output_path):
-    checkpoint_path = output_path + ".checkpoint"
+def download(query, output):
+    checkpoint_path = output.name + ".checkpoint"
     checkpoint = {"query": query, "request": {"query": query, "page_size": 1000}, "byte_count": 0}
+    byte_count = os.path.getsize(output.name)
     if os.path.exists(checkpoint_path):
         with open(checkpoint_path) as file:
             checkpoint = json.load(file)
-    elif os.path.exists(output_path):
-        sys.exit(f"{output_path} exists and has no checkpoint")
-    byte_count = os.path.getsize(output_path) if os.path.exists(output_path) else 0
+    elif byte_count > 0:
+        sys.exit(f"{output.name} exists and has no checkpoint")
     if checkpoint["query"] != query or byte_count < checkpoint["byte_count"]:
         sys.exit(f"{checkpoint_path} belongs to another query or file")
     save_checkpoint(checkpoint_path, checkpoint)
-    with open(output_path, "ab") as output:
-        output.truncate(checkpoint["byte_count"])  # The rows after the checkpoint come again.
-        while True:
-            page = fetch_page(checkpoint["request"])
-            output.writelines(json.dumps(row).encode() + b"\n" for row in page["rows"])
-            output.flush()
-            os.fsync(output.fileno())
-            if "next_page_token" not in page:  # A page may be short or empty before the end.
-                break
-            checkpoint.update(request={"page_token": page["next_page_token"]}, byte_count=os.path.getsize(output_path))
-            save_checkpoint(checkpoint_path, checkpoint)
+    output.truncate(checkpoint["byte_count"])  # The rows after the checkpoint come again.
+    while True:
+        page = fetch_page(checkpoint["request"])
+        output.writelines(encode_value(row).encode() + b"\n" for row in page["rows"])
+        output.flush()
+        os.fsync(output.fileno())
+        if "next_page_token" not in page:  # A page may be short or empty before the end.
+            break
+        checkpoint.update(request={"page_token": page["next_page_token"]}, byte_count=os.path.getsize(output.name))
+        save_checkpoint(checkpoint_path, checkpoint)
     os.remove(checkpoint_path)
 
 
 if __name__ == "__main__":
     if len(sys.argv) != 3:
         sys.exit(__doc__)
-    download(*sys.argv[1:])
+    with open(sys.argv[2], "ab") as output:
+        lock_output(output)
+        download(sys.argv[1], output)

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
+)
+
+func TestDownloadExampleRefusesASecondRunAndKeepsNumbers(t *testing.T) {
+	const fields = `{"amounts":[12345678901234567.89,1e400,1.50,-0]}`
+	handler, path := apitest.NewHandler(1), filepath.Join(t.TempDir(), "rows.jsonl")
+	handler.Rows[0].Fields = []byte(fields)
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	runExample := func() ([]byte, error) {
+		command := exec.CommandContext(t.Context(), "python3", "../../docs/examples/download.py", apitest.Query, path)
+		command.Env = append(os.Environ(), "FEDSEARCH_SERVER="+server.URL)
+		return command.CombinedOutput()
+	}
+	secondOutputs := make(chan string, 1)
+	handler.Intercept(func(writer http.ResponseWriter, _ *http.Request) {
+		output, _ := runExample()
+		secondOutputs <- string(output)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	})
+	output, err := runExample()
+	require.NoError(t, err, string(output))
+	assert.Contains(t, <-secondOutputs, "another run is writing")
+	rows, err := os.ReadFile(path)
+	require.NoError(t, err)
+	assert.Equal(t, `{"source":"mail","id":"0","fields":`+fields+"}\n", string(rows))
+}

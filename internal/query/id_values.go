@@ -17,7 +17,7 @@ func ReplaceIDValues(text string, replace func(id string) string) string {
 			if _, err := r.readQuoted(); err != nil {
 				r.offset = len(text)
 			}
-		case isDelimiter(character) || strings.ContainsRune(minusSigns, character):
+		case isDelimiter(character) || strings.ContainsRune(minusSigns+"~", character):
 			r.offset += utf8.RuneLen(character)
 		default:
 			r.offset += len(r.peekWord())
@@ -53,19 +53,23 @@ func (r *idReplacer) acceptIDSelector() bool {
 	return true
 }
 
-// replaceValues consumes one value, a list of quoted values or a group. It stops early at any other syntax.
+// replaceValues consumes one value, a list of values or a group. It stops early at any other syntax.
 func (r *idReplacer) replaceValues() {
 	for depth := 0; ; r.skipSpace() {
 		switch {
+		case r.accept("~"):
+			continue
 		case r.accept("("):
 			depth++
 		case depth > 0 && r.accept(")"):
 			depth--
 		case depth > 0 && (r.hasKeyword("OR") || r.hasKeyword("AND") || r.hasKeyword("NOT")):
 			r.offset += len(r.peekWord())
+		case depth > 0 && strings.ContainsRune(listSeparators, r.peekCharacter()):
+			r.offset += utf8.RuneLen(r.peekCharacter())
 		case !r.replaceValue():
 			return
-		case r.accept(","):
+		case depth == 0 && r.acceptListSeparator():
 			continue
 		}
 		if depth == 0 {
@@ -74,9 +78,17 @@ func (r *idReplacer) replaceValues() {
 	}
 }
 
+func (r *idReplacer) acceptListSeparator() bool {
+	after := parser{lexer: r.lexer}
+	hasValue := after.acceptListSeparator()
+	r.lexer = after.lexer
+	return hasValue
+}
+
 // replaceValue reports whether it has consumed a value.
 func (r *idReplacer) replaceValue() bool {
 	start, id := r.offset, r.peekWord()
+	id = id[:findListSeparator(id)]
 	if isQuote(r.peekCharacter()) {
 		var err error
 		if id, err = r.readQuoted(); err != nil {

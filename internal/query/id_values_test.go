@@ -18,6 +18,9 @@ var expectedByIDQuery = map[string]string{
 	`"id:(" a ")" subject:id:b uid:c`:    `"id:(" a ")" subject:id:b uid:c`,
 	`"id":a “ID”:"b" "id" c`:             `"id":"A" “ID”:"B" "id" c`,
 	`id: "a/b" c`:                        `id: "A/B" c`,
+	`id:"a";"b" | "c"，d e`:               `id:"A";"B" | "C"，"D" e`,
+	`id:a, b id:(c; d,) id:e, subject:f`: `id:"A", "B" id:("C"; "D",) id:"E", subject:f`,
+	`~id:a id:~"b"`:                      `~id:"A" id:~"B"`,
 	`id>a id b`:                          `id>a id b`,
 	"id:(\"a\x01\" OR \"b":               "id:(\"A\x01\" OR \"b",
 }

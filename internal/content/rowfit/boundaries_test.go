@@ -21,7 +21,7 @@ func TestNoTermMatchesAcrossABoundaryInAnyRowSize(t *testing.T) {
 		document := Document{ID: "1", Members: []Member{NewContent("text", reading.Text{Value: filler + phrase + filler}, joined)}}
 		for text, expected := range map[string]bool{
 			`"privileged kickback"`: false, "privileged W/5 kickback": false, "NOT (privileged W/5 kickback)": true, `"kickback office"`: true,
-			`"` + phrase + `"`: true,
+			`"` + phrase + `"`: true, `regex("privileged\s+kickback")`: false, `-regex("privileged\s+kickback")`: true, `regex("kickback\s+office")`: true,
 		} {
 			parsed, err := query.Parse(text)
 			require.NoError(t, err)
@@ -31,6 +31,22 @@ func TestNoTermMatchesAcrossABoundaryInAnyRowSize(t *testing.T) {
 				require.NoError(t, document.BuildRow(&row, maxRowBytes, filter), text)
 				require.Equal(t, expected, match.Compile(filter).Match(&row), "%s with offset %d and maxRowBytes %d", text, offset, maxRowBytes)
 			}
+		}
+	}
+}
+
+func TestExpressionAcrossABoundaryRefusesNoLongRow(t *testing.T) {
+	filler := strings.Repeat("office supplies ", 30000)
+	joined := reading.Join([]reading.Text{{Value: filler + "privileged 東"}, reading.Text{Value: "京 kickback " + filler}.WithBoundary()}, "\n\n")
+	document := Document{ID: "1", Members: []Member{NewContent("text", joined)}}
+	for text, expected := range map[string]bool{`regex("東\s+京")`: false, "東京": false, `regex("京 kickback")`: true, `regex("^京")`: true} {
+		parsed, err := query.Parse(text)
+		require.NoError(t, err)
+		filter := parsed.Bind(query.Schema{{Name: "text", Type: query.Text}})
+		for _, maxRowBytes := range []int{16 << 10, 2 << 20} {
+			var row record.Record
+			require.NoError(t, document.BuildRow(&row, maxRowBytes, filter), text)
+			require.Equal(t, expected, match.Compile(filter).Match(&row), "%s with maxRowBytes %d", text, maxRowBytes)
 		}
 	}
 }

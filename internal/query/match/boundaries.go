@@ -4,12 +4,14 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
-// Boundary is a position in a text field that no phrase or proximity matches across.
+// Boundary is a position in a text field that no phrase, proximity or regular expression matches across.
 type Boundary struct {
 	ValueIndex int `json:"value_index"`
 	Offset     int `json:"offset"`
@@ -22,16 +24,20 @@ func NewBoundary(valueIndex int, head []byte) Boundary {
 	return Boundary{ValueIndex: valueIndex, Offset: len(head), Checksum: crc32.ChecksumIEEE(head)}
 }
 
-// AddBoundaries records the sorted boundaries of field, if filter has a term of several words on it.
+// AddBoundaries records the sorted boundaries of field, if filter has a term on it that may span several words.
 func (r *Readings) AddBoundaries(field string, boundaries []Boundary, filter query.Filter) {
 	if len(boundaries) > 0 && slices.ContainsFunc(selectPredicates(field, filter, true).predicates, func(leaf query.Filter) bool {
-		return leaf.Predicate.Operator == query.OpPattern || slices.ContainsFunc([]rune(leaf.Predicate.Value), isSeparator)
+		operator := leaf.Predicate.Operator
+		return operator == query.OpPattern || operator == query.OpRegex || strings.ContainsFunc(leaf.Predicate.Value, mayEndWord)
 	}) {
 		r.Add(Readings{field: {Boundaries: boundaries}})
 	}
 }
 
-func isSeparator(character rune) bool { return !query.IsWordCharacter(character) }
+// mayEndWord is also true outside ASCII, since a letter of a script without spaces is a word.
+func mayEndWord(character rune) bool {
+	return character >= utf8.RuneSelf || !query.IsWordCharacter(character)
+}
 
 // IterateSegments yields the bounds of each part into which boundaries divide value, which is at valueIndex.
 func IterateSegments(boundaries []Boundary, valueIndex int, value []byte) iter.Seq2[int, int] {

@@ -15,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/fold"
-	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 const (
@@ -206,14 +205,17 @@ func (n *regexNode) evaluate(state *evaluation) truthValue {
 		readings = state.readings.readings[n.field]
 	}
 	result, isAbsent := truthFalse, slices.Contains(readings.AbsentPatterns, n.pattern)
-	for scalar := range record.IterateScalars(state.getValue(n.field)) {
-		text := state.normalizer.unquoteScalar(scalar)
-		if !isAbsent && n.regex.findMatch(text, &state.scratch) != nil {
-			return truthTrue
-		}
-		if result == truthFalse && !isASCII(text) && n.matchesNormalized(text, state) {
+	state.visitTexts(n.field, func(text []byte) {
+		switch {
+		case result == truthTrue:
+		case !isAbsent && n.regex.findMatch(text, &state.scratch) != nil:
+			result = truthTrue
+		case result == truthFalse && !isASCII(text) && n.matchesNormalized(text, state):
 			result = truthUnknown
 		}
+	})
+	if result == truthTrue {
+		return truthTrue
 	}
 	return toPossibility(result == truthUnknown || readings.IsUnknown || slices.ContainsFunc(readings.Passages, func(passage reading.Text) bool {
 		return n.regex.findMatch([]byte(passage.Value), &state.scratch) != nil ||

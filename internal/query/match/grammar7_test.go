@@ -94,12 +94,15 @@ func TestLoginMatchesOnlyAWholeParty(t *testing.T) {
 	for expected, values := range map[truthValue][]string{
 		truthTrue: {
 			"dana", "DANA", "bob; dana", "bob, dana", "Dana;Bob", "dana <x@y.example>", `"d.weiss" <x@y.example>`, `CORP\dana`, "D. W. (U0417)",
-			"Bob Lee, U0417", "'dana'", "bob\ndana", "Bob Lee <bob@y.example>, dana",
+			"Bob Lee, U0417", "'dana'", "bob\ndana", "Bob Lee <bob@y.example>, dana", "@dana", "[~dana]", "<@U0417>", "*dana*",
 		},
-		truthUnknown: {"bob dana", "Lee, Dana", "U0417 Bob", "dana, Bob Lee <bob@y.example>"},
+		truthUnknown: {
+			"bob dana", "Lee, Dana", "U0417 Bob", "dana, Bob Lee <bob@y.example>", "dana@y.example", "Dana/NORTH@NORTH", "dana#1234", "dana: owner",
+			"bob/dana/eve", "bob+U0417",
+		},
 		truthFalse: {
 			"Dana Lee", "Dana Lee <dlee@y.example>", "Lee, Dana <dlee@y.example>", `"Lee, Dana" <dlee@y.example>`, "dana lee <dlee@y.example>",
-			"Robert D. Weiss <rweiss@y.example>", "dana@y.example", "dana.lee", "",
+			"Robert D. Weiss <rweiss@y.example>", "dana.lee", "dana.lee@y.example", "Dana Lee/NORTH", "bob@dana.example", "",
 		},
 	} {
 		for _, value := range values {

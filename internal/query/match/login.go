@@ -1,6 +1,7 @@
 package match
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -15,6 +16,8 @@ const (
 	addressOpeners = `<(["”`
 	// accountDelimiters lie between a login and its domain or scheme, as in CORP\dana and user:dana.
 	accountDelimiters = `\/:=`
+	// loginMarks surround a login in quotes or in a mention, as in @dana and [~dana].
+	loginMarks = "'‘’@~*`"
 )
 
 // newLoginTest returns the OR of predicates, which have query.OpLogin.
@@ -42,14 +45,16 @@ func newLoginTest(predicates []*query.Predicate, buffers *normalizer) scalarTest
 }
 
 // testParty tests text, which has no partyDelimiters. A login that stands among other words is no match if it is written like a part
-// of a name, as in "Dana Lee" and "Lee, Dana <ADDRESS>". It is a possible match if the words may be further logins.
+// of a name, as in "Dana Lee" and "Lee, Dana <ADDRESS>". It is a possible match if the words may be further logins, and so is a
+// login inside an account of another system, such as dana@host and dana/NORTH.
 func testParty(text string, precedesAddress bool, isLogin func(string) bool) truthValue {
 	result, items := truthFalse, strings.Split(strings.Trim(text, ", "), ",")
 	for _, item := range items {
 		words := strings.Fields(item)
 		for _, word := range words {
-			word = strings.TrimRight(strings.Trim(word, "'‘’"), ".")
+			word = strings.TrimRight(strings.Trim(word, loginMarks), ".")
 			if !isLogin(word) && !isLogin(word+".") && !isLogin(word[strings.LastIndexAny(word, accountDelimiters)+1:]) {
+				result = max(result, toPossibility(slices.ContainsFunc(strings.FieldsFunc(word, isOutsideLogin), isLogin)))
 				continue
 			}
 			first, _ := utf8.DecodeRuneInString(word)
@@ -64,4 +69,8 @@ func testParty(text string, precedesAddress bool, isLogin func(string) bool) tru
 		}
 	}
 	return result
+}
+
+func isOutsideLogin(character rune) bool {
+	return !query.IsWordCharacter(character) && !unicode.IsMark(character) && !strings.ContainsRune("._-'’", character)
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"io"
 	"mime"
+	"regexp"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -16,8 +17,11 @@ import (
 // messageBody identifies a message whose row has its arrival as the time, which /v1/records does not state.
 type messageBody struct{ textHash, attachmentsHash uint64 }
 
+// unnamedAttachmentPattern finds the JSON of a result of email.GetExtension, which a row of format 1 lacks.
+var unnamedAttachmentPattern = regexp.MustCompile(`"\.[a-z0-9]+"`)
+
 func hashAttachmentNames(getField func(name string) []byte) uint64 {
-	return xxh3.HashString(joinWords(record.FormatValue(getField(email.FieldAttachments))))
+	return xxh3.HashString(joinWords(unnamedAttachmentPattern.ReplaceAllString(record.FormatValue(getField(email.FieldAttachments)), "")))
 }
 
 func joinWords(text string) string { return strings.Join(match.SplitWords(text), "") }

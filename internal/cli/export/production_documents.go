@@ -31,12 +31,7 @@ const (
 )
 
 var (
-	extensionPattern     = regexp.MustCompile(`^\.[a-z0-9]{1,10}$`)
-	extensionByMediaType = map[string]string{
-		"text/plain": ".txt", "text/html": ".html", "text/calendar": ".ics",
-		"image/png": ".png", "image/jpeg": ".jpg", "image/gif": ".gif", "application/pdf": ".pdf",
-		"application/pgp-signature": ".asc", "application/pkcs7-signature": ".p7s", "message/delivery-status": ".txt",
-	}
+	extensionPattern = regexp.MustCompile(`^\.[a-z0-9]{1,10}$`)
 	// fieldsByColumn lists, for a column of the load file, the fields of which the first with a value fills it.
 	fieldsByColumn = map[string][]string{
 		"DATETIME": {"time"}, "FROM": {"from", "from_name", "sender", "author"}, "TO": {"to", "to_name", "recipients"},
@@ -141,7 +136,7 @@ func (d *document) getExtension() string {
 	case mediaType == messageType || mediaType == globalMessageType:
 		return ".eml"
 	case !d.isMessage && !isValid:
-		return cmp.Or(extensionByMediaType[mediaType], ".bin")
+		return email.GetExtension(mediaType)
 	case !d.isMessage || isValid && strings.ContainsFunc(extension, unicode.IsLetter):
 		return extension
 	case microsoft.IsCompoundFile(d.content):

@@ -29,7 +29,7 @@ type Content struct {
 	Alternatives []reading.Alternative
 	// Links holds the link targets and the alternative texts of images in the HTML parts of Text, and the text outside the parts.
 	Links []reading.Text
-	// AttachmentNames holds the file names of the parts, outside attachments. An attachment without a name has its media type there.
+	// AttachmentNames holds the file names of the parts, outside attachments. An attachment without a name has GetExtension of its type there.
 	AttachmentNames []string
 	Attachments     []Attachment
 	// UnsearchableParts holds "NAME: REASON" for each part that was not read, or not all of it.
@@ -201,7 +201,7 @@ func (e *extractor) addPart(part *Part, collector *textCollector, depth int) {
 func (e *extractor) addFileName(part *Part, fileName string, collector *textCollector) {
 	switch {
 	case fileName == "" && collector.path == "" && !e.isFile && part.isAttached():
-		e.content.AttachmentNames = append(e.content.AttachmentNames, part.MediaType)
+		e.content.AttachmentNames = append(e.content.AttachmentNames, GetExtension(part.MediaType))
 	case fileName == "" || part.IsMultipart():
 	case collector.path == "":
 		e.content.AttachmentNames = append(e.content.AttachmentNames, fileName)

@@ -9,7 +9,7 @@ import (
 
 // A server that describes the parts of a large message adds a charset to each part of type text.
 func TestFileLabelledAsTextReachesTheFileReader(t *testing.T) {
-	for disposition, names := range map[string][]string{"": nil, "attachment": {"text/plain"}} {
+	for disposition, names := range map[string][]string{"": nil, "attachment": {".txt"}} {
 		part := Part{MediaType: "text/plain", Disposition: disposition, Parameters: map[string]string{"charset": "us-ascii"}, Body: []byte("%PDF-1.4")}
 		content, err := part.Extract(func(name, _ string, file []byte) ([]Attachment, []string, error) {
 			return []Attachment{{Name: name, Text: "text of " + string(file)}}, nil, nil

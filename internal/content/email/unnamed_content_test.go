@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAttachmentWithoutANameIsListedByItsMediaType(t *testing.T) {
+func TestAttachmentWithoutANameIsListedByAnExtension(t *testing.T) {
 	for header, expected := range map[string][]string{
-		"Content-Type: message/rfc822\nContent-Disposition: attachment": {"message/rfc822"},
-		"Content-Type: text/plain\nContent-Disposition: attachment":     {"text/plain"},
-		"Content-Type: image/png\nContent-Disposition: attachment":      {"image/png"},
-		"Content-Type: application/pdf":                                 {"application/pdf"},
+		"Content-Type: message/rfc822\nContent-Disposition: attachment": {".eml"},
+		"Content-Type: text/plain\nContent-Disposition: attachment":     {".txt"},
+		"Content-Type: image/png\nContent-Disposition: attachment":      {".png"},
+		"Content-Type: application/pdf":                                 {".pdf"},
+		"Content-Type: application/octet-stream":                        {".bin"},
 		"Content-Type: image/png":                                       nil,
 		"Content-Type: application/pgp-signature":                       nil,
 		"Content-Type: text/html":                                       nil,

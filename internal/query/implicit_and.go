@@ -12,9 +12,10 @@ import (
 // a minus the rows that it should exclude. Grammar7 has a note on terms that may be such a list, and a new query refuses a longer one.
 
 const (
-	// maxListBoundaryCount is the number of line breaks, or spaces between addresses, above which a run of terms is refused. It is
-	// maxScopedBoundaryCount, and includes commas, if a field name or a NOT applies to the first term alone.
-	maxListBoundaryCount   = 2
+	// maxListBoundaryCount is the number of line breaks above which a run of terms is refused, and maxAddressSpaceCount that of spaces
+	// between addresses. The limit is maxScopedBoundaryCount, and includes commas, if a field name or a NOT applies to the first item alone.
+	maxListBoundaryCount   = 5
+	maxAddressSpaceCount   = 2
 	maxScopedBoundaryCount = 1
 	maxListNoteCount       = 10
 )
@@ -34,6 +35,10 @@ type conjunct struct {
 }
 
 func (c conjunct) getBody() string { return strings.TrimRightFunc(c.text, isSpace) }
+
+func (c conjunct) endsLine() bool {
+	return strings.ContainsAny(c.text[len(c.getBody()):], lineBreaksAndTab)
+}
 
 // hasOnlyValues reports whether c is a value or a list of values, with any field name and negation.
 func (c conjunct) hasOnlyValues() bool {
@@ -70,7 +75,7 @@ func classifyBoundary(left, right conjunct) boundary {
 	body, last, next := left.getBody(), left.getLastValue(), right.terms[0]
 	beforeComma, _ := utf8.DecodeLastRuneInString(strings.TrimRight(body, listSeparators))
 	switch {
-	case strings.ContainsAny(left.text[len(body):], lineBreaksAndTab):
+	case left.endsLine():
 		return boundaryLineBreak
 	case last.isAddress() && next.isAddress(), next.field != "" && (left.isList() || right.isList()):
 		return boundarySpace
@@ -92,7 +97,7 @@ func (p *parser) checkConjuncts(operands []conjunct) error {
 		if end < len(operands) && !operands[end].followsOperator && operands[end].isPlain() && operands[end-1].hasOnlyValues() {
 			continue
 		}
-		if err := p.checkRun(operands[start:end]); err != nil {
+		if err := p.checkRun(operands[start:end], startsOwnLine(operands, start, end)); err != nil {
 			return err
 		}
 		start = end
@@ -100,8 +105,17 @@ func (p *parser) checkConjuncts(operands []conjunct) error {
 	return nil
 }
 
-func (p *parser) checkRun(run []conjunct) error {
-	var firstIndex, boundaryCount, commaCount int
+// startsOwnLine reports whether the run from start to end is laid out like the rest of a query that has one term on each line.
+func startsOwnLine(operands []conjunct, start, end int) bool {
+	if start > 0 {
+		return operands[start-1].endsLine()
+	}
+	return end < len(operands) && operands[end-1].endsLine()
+}
+
+func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
+	var firstIndex, boundaryCount int
+	countByBoundary := map[boundary]int{}
 	for index := 1; index < len(run); index++ {
 		left, right := run[index-1], run[index]
 		p.markSecondValue(left, right)
@@ -115,20 +129,20 @@ func (p *parser) checkRun(run []conjunct) error {
 		if boundaryCount++; boundaryCount == 1 {
 			firstIndex = index
 		}
-		if found == boundaryComma {
-			commaCount++
-		}
+		countByBoundary[found]++
 	}
 	if boundaryCount == 0 {
 		return nil
 	}
 	left, right := run[firstIndex-1], run[firstIndex]
-	isScoped := isScopedRun(run, firstIndex)
+	isScoped, commaCount := isScopedRun(run, firstIndex), countByBoundary[boundaryComma]
 	if isScoped && run[0].isList() && commaCount > 0 {
 		boundaryCount++
 	}
+	isLong := boundaryCount-commaCount > maxListBoundaryCount || countByBoundary[boundarySpace] > maxAddressSpaceCount
+	isScopedList := isScoped && boundaryCount > maxScopedBoundaryCount && !mayBeSeparateTerms(run, isOnOwnLine && boundaryCount == countByBoundary[boundaryLineBreak])
 	switch {
-	case p.isNewQuery && (boundaryCount-commaCount > maxListBoundaryCount || isScoped && boundaryCount > maxScopedBoundaryCount):
+	case p.isNewQuery && (isLong || isScopedList):
 		return p.fail(right.offset, "%s", describeBoundary(left, right))
 	case !isScoped && boundaryCount == 1 && commaCount == 1 && isCapitalized(left) && isCapitalized(right): // Weiss, Dana
 	case len(p.notes) < maxListNoteCount:
@@ -155,6 +169,20 @@ func isScopedRun(run []conjunct, firstIndex int) bool {
 		return (first.field != "" || first.isNegated) && classifyBoundary(run[firstIndex-1], run[firstIndex]) == boundaryLineBreak
 	}
 	return firstIndex == 1 || run[0].isList() && firstIndex == 2 || isCapitalized(run[0]) && isCapitalized(run[1])
+}
+
+// mayBeSeparateTerms reports whether the operands after the first of a scoped run differ from the items of a list that it could start.
+func mayBeSeparateTerms(run []conjunct, isOnOwnLine bool) bool {
+	first := run[0].terms[0]
+	hasAddress := func(operand conjunct) bool { return operand.terms[0].isAddress() }
+	hasTextSyntax := func(operand conjunct) bool { return strings.ContainsAny(operand.text, `"“*?`) }
+	switch {
+	case run[0].isPlain():
+		return false
+	case isOnOwnLine, first.isAddress() && !slices.ContainsFunc(run[1:], hasAddress):
+		return true
+	}
+	return !first.isNegated && (!isListedField(first.field) || !hasTextSyntax(run[0]) && slices.ContainsFunc(run[1:], hasTextSyntax))
 }
 
 func isCapitalized(operand conjunct) bool {
@@ -186,7 +214,7 @@ func (p *parser) noteBullets(operands []conjunct) {
 	isOther := func(operand conjunct) bool {
 		return operand.kind != KindNot || strings.HasPrefix(operand.text, "NOT") || operand.followsOperator
 	}
-	if first := operands[0]; !slices.ContainsFunc(operands, isOther) && strings.ContainsAny(first.text[len(first.getBody()):], lineBreaksAndTab) {
+	if !slices.ContainsFunc(operands, isOther) && operands[0].endsLine() {
 		p.notes = appendDistinct(p.notes, "the dash at the start of each line means NOT; remove it if it is a bullet")
 	}
 }

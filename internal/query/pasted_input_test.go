@@ -46,9 +46,10 @@ func TestBrokenListIsRefusedAtItsFault(t *testing.T) {
 		"@a, @b ^@c, @d", "@a, @b, @c ^@d", "@a ^@b; @c", "to:(@a, @b ^@c, @d)", "-to:@a,@b ^@c", "@a\n@b ^@c\n@d", "@a ^@b @c @d",
 		"to:(@a ^@b @c @d)", "invoice -@a ^@b @c", "from:@a ^@b @c", "@a, @b, ^@c@d", "^@a/@b",
 		"invoice -alice\t^bob\tcarol", "NOT alice\n^bob\ncarol", "-(alice\n^bob\ncarol)", "custodian:alice\n^bob\ncarol", "invoice -alice, ^bob, carol",
-		"-Dana Weiss\n^Bob Lee\nCarol King", "alice\n^bob\ncarol\ndave", "\"wire transfer\"\n^bribe\nkickback\nfee", "text:(wire\n^fee\nbribe)",
+		"-Dana Weiss\n^Bob Lee\nCarol King", "a\n^b\nc\nd\ne\nf\ng", "\"a b\"\n^c\nd\ne\nf\ng\nh", "text:(wire\n^fee\nbribe)",
 		"custodian:(Dana ^Weiss, Bob Lee)", "custodian:(alice, bob ^carol, dave)", "custodian:alice, bob carol, ^dave",
 		"custodian:(Dana\t^Weiss\nBob\tLee)", "custodian:(1. alice\n^2. bob)", "custodian:(ali*\n^bob*)", "from:(Weiss, Dana\n^Lee, Bob)",
+		"invoice -alice\n^\"Bob Lee\"\ncarol*\ntime>2024-03-01", "-text:alice\n^bob\ncarol", "x\n-a\n^b\nc\nd\ne\nf\ng",
 		"custodian:(alice ^bob)", "custodian:(alice\nbob) ^custodain:carol", "-^Draft Dana <@a>",
 	} {
 		marked = expandAddresses(marked)
@@ -138,4 +139,21 @@ func FuzzPastedInput(f *testing.F) {
 		require.ElementsMatch(t, parsed.ListNotes(), stored.ListNotes())
 		require.Equal(t, parsed.Bind(mailSchema), stored.Bind(mailSchema))
 	})
+}
+
+func TestQueryWithOneTermOnEachLineKeepsItsMeaning(t *testing.T) {
+	for _, text := range []string{
+		"kickback\n\"wire transfer\"\noffshore\npayment", "wire\ttransfer\tagent\tfee", "custodian:dana\nkickback\n\"wire transfer\"",
+		"custodian:dana\nkickback\nbrib*", "custodian:dana\nkickback\nbribe\ntime>=2024-01-01", "from:@a\ninvoice\noverdue", "-@a\ninvoice\noverdue",
+		"from:@a\nto:@b\ninvoice\noverdue", "text:invoice\nunpaid\noverdue", "time:2024-03-01\ninvoice\noverdue", "sample:5%\ninvoice\noverdue",
+		"invoice\n-draft\noverdue\npaid", "time>2024-03-01\r\nNOT draft\r\noverdue\r\npaid", "text:Hello Dana, how are you, friend",
+		"The quick brown fox\njumps over the lazy\ndog while the\ncat sleeps",
+	} {
+		text = expandAddresses(text)
+		earlier, err := Grammar6.Parse(text)
+		require.NoError(t, err, text)
+		if parsed, err := resolveQuery(text, mailSchema); assert.NoError(t, err, text) {
+			assert.Equal(t, earlier.Bind(mailSchema).String(), parsed.Bind(mailSchema).String(), text)
+		}
+	}
 }

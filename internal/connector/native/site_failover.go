@@ -134,17 +134,18 @@ func (c *siteClient) postToAnyReplica(ctx context.Context, header http.Header, b
 	}
 }
 
-// getLateDelay returns the time after which a reply that has not begun is late, and by how much that exceeds the usual time.
+// getLateDelay returns the time after which a reply that has not begun is late, and by how much that exceeds the usual time. Both leave
+// half of the timeout to another replica.
 func (c *siteClient) getLateDelay() (delay, lateness time.Duration) {
-	usual := c.headerDurations.GetEstimate()
+	usual, maxDelay := c.headerDurations.GetEstimate(), c.policy.GetTimeout()/2
 	if usual.SampleCount == 0 {
-		return firstLateDelay, maxLateness
+		return min(firstLateDelay, maxDelay), maxLateness
 	}
 	lateness = max(min(usual.Median/2, maxLateness), minLateness, 4*usual.Spread)
 	if c.link.IsSlow() {
 		lateness *= slowSiteFactor
 	}
-	return usual.Median + lateness, lateness
+	return min(usual.Median+lateness, maxDelay), min(lateness, maxDelay)
 }
 
 // reserveFailoverConnections keeps on each replica the connections for its part of the requests after another has failed. A request that

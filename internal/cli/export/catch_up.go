@@ -219,7 +219,11 @@ func (e *exporter) copySecondWalk(ctx context.Context) (err error) {
 func (e *exporter) describeFirstWalk() *ledger.FirstWalk {
 	summary := *cmp.Or(e.state.Summary, new(api.ExportSummary))
 	summary.UnverifiedSources = uniteNames(summary.UnverifiedSources, e.state.UnverifiedSources)
-	return &ledger.FirstWalk{Query: e.state.Query, Order: e.state.Order, Summary: &summary, InfoByName: e.sourceInfoByName}
+	first := &ledger.FirstWalk{Query: e.state.Query, Order: e.state.Order, Summary: &summary}
+	if e.Selection == nil { // A lookup by id has no second walk.
+		first.InfoByName = e.sourceInfoByName
+	}
+	return first
 }
 
 func (e *exporter) copySecondWalkRows(ctx context.Context, request api.SearchRequest) error {

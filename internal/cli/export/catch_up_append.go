@@ -85,7 +85,8 @@ func (e *exporter) appendSpool(ctx context.Context, outputDigest hash.Hash) erro
 	return e.saveCheckpoint()
 }
 
-// appendRows appends the rows of the spool to the base, except moved mails and edits. It sets the manifest's content and row counts.
+// appendRows appends the rows of the spool to the base, except moved mails, edits and refused containers.
+// It sets the manifest's content and row counts.
 func (a *passAppender) appendRows(outputDigest hash.Hash) error {
 	encodeRow, err := a.newRowEncoder()
 	if err != nil {
@@ -106,7 +107,8 @@ func (a *passAppender) appendRows(outputDigest hash.Hash) error {
 		if outcome.IsMovedHere {
 			a.targetByMove[moveKey{stored.Source, outcome.MoveID}] = stored.RecordReference
 		}
-		if outcome.IsKnownRow() {
+		// A refused container leaves its source unchecked, which a later pass can repair.
+		if outcome.IsKnownRow() || ledger.IsRefusedContainer(stored.ID, stored.fields) {
 			continue
 		}
 		row := api.Row{Source: stored.Source, ID: stored.ID, Fields: stored.fieldsText, Late: a.state.Order != api.OrderInterleave, MayRepeat: outcome.HasOtherVersion}
@@ -171,6 +173,21 @@ func (a *passAppender) encodeChanges(writer io.Writer) error {
 	return nil
 }
 
+// readChanges calls visit with each change that pass has listed.
+func (e *exporter) readChanges(pass *CatchUp, visit func(*Change)) error {
+	file, err := os.Open(e.resolvePath(pass.Changes.Name))
+	if err != nil {
+		return err
+	}
+	for decoder := json.NewDecoder(file); decoder.More() && err == nil; {
+		var change Change
+		if err = decoder.Decode(&change); err == nil {
+			visit(&change)
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
 // readMoves maps the row number of each mail that a pass has found under another id to the latest such id.
 func (e *exporter) readMoves(manifest *Manifest) (map[int64]*api.RecordReference, error) {
 	targetByRowNumber := map[int64]*api.RecordReference{}
@@ -178,21 +195,24 @@ func (e *exporter) readMoves(manifest *Manifest) (map[int64]*api.RecordReference
 		if pass.MovedRowCount == 0 {
 			continue
 		}
-		file, err := os.Open(e.resolvePath(pass.Changes.Name))
-		if err != nil {
-			return nil, err
-		}
-		for decoder := json.NewDecoder(file); decoder.More() && err == nil; {
-			var change Change
-			if err = decoder.Decode(&change); change.MovedTo != nil {
+		if err := e.readChanges(&pass, func(change *Change) {
+			if change.MovedTo != nil {
 				targetByRowNumber[change.RowNumber] = change.MovedTo
 			}
-		}
-		if err := errors.Join(err, file.Close()); err != nil {
+		}); err != nil {
 			return nil, err
 		}
 	}
 	return targetByRowNumber, nil
+}
+
+// readMissingRowNumbers returns the rows that the last pass did not find in a source that it read whole.
+func (e *exporter) readMissingRowNumbers(manifest *Manifest) (isMissing map[int64]bool, err error) {
+	isMissing = map[int64]bool{}
+	if pass := manifest.GetLastCatchUp(); pass != nil && pass.MissingRowCount > 0 {
+		err = e.readChanges(pass, func(change *Change) { isMissing[change.RowNumber] = change.Status == changeMissing })
+	}
+	return isMissing, err
 }
 
 func (r *storedRow) identify(known *ledger.Ledger) ledger.Identity {

@@ -140,7 +140,7 @@ func runExport(ctx context.Context, server *client.Client, options Options, form
 	case err != nil:
 	case manifest == nil:
 		manifest, err = e.runToEnd(ctx)
-	case e.CatchUp || e.state.Pass != nil:
+	case e.CatchUp || e.state.Pass != nil || manifest.hasFailedLookups() && e.canRepair(ctx):
 		manifest, err = e.runCatchUp(ctx, manifest)
 	default:
 		err = e.amendFinishedExport(ctx, manifest)

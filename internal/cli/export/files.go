@@ -109,7 +109,29 @@ func readJSONFile[Document any](path string, versions ...string) (*Document, err
 // replaceFile replaces the file at path atomically with what write produces. The temporary file, which may hold a
 // token or an original, stays beside it under a name that starts with a dot. beforeRename runs once that file is on
 // disk, and its error leaves path unchanged.
-func replaceFile(path string, write func(io.Writer) error, beforeRename func(Content) error) (_ Content, err error) {
+func replaceFile(path string, write func(io.Writer) error, beforeRename func(Content) error) (Content, error) {
+	content, err := replaceFileWithoutDirectorySync(path, write, beforeRename)
+	if err != nil {
+		return content, err
+	}
+	return content, syncDirectory(filepath.Dir(path))
+}
+
+// syncDirectory makes the renames in directory durable, so that a power loss cannot undo one and keep a later step. It passes over
+// a directory that is absent or not readable, and a file system that cannot sync one.
+func syncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// replaceFileWithoutDirectorySync is for a caller that calls syncDirectory once for many files.
+func replaceFileWithoutDirectorySync(path string, write func(io.Writer) error, beforeRename func(Content) error) (_ Content, err error) {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(fileMode))
 	if err != nil {
 		return Content{}, err

@@ -11,11 +11,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/ledger"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -49,6 +51,8 @@ type Item struct {
 	// OriginalError says why the original was not saved.
 	OriginalError string `json:"original_error,omitempty"`
 
+	// isObsolete is true if the row stands for a refused container, and the last catch-up has read its source whole.
+	isObsolete bool
 	// identity, body, version and hashByField are set only while originals are saved.
 	identity    messageIdentity
 	body        messageBody
@@ -90,16 +94,30 @@ func (e *exporter) amendFinishedExport(ctx context.Context, manifest *Manifest) 
 	return e.writeDerivedFiles(ctx, manifest)
 }
 
+// probeSources retries only the refusal of a running node, since a finished export can be verified without a server.
+func (e *exporter) probeSources(ctx context.Context) (*api.SourceList, error) {
+	return e.server.WithRetryFilter(func(err error) bool {
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		return isProblem && problem.Code != client.CodeHTTPError
+	}).ListSources(ctx)
+}
+
+// canRepair is false if the files are a read-only copy or no node answers. A rerun then only verifies them.
+func (e *exporter) canRepair(ctx context.Context) bool {
+	const writeAccess = 2
+	if syscall.Access(e.OutputPath, writeAccess) != nil {
+		return false
+	}
+	_, err := e.probeSources(ctx)
+	return err == nil
+}
+
 // canAddOriginals reports whether an original is missing, or a source with exported rows has gained has_content.
 func (e *exporter) canAddOriginals(ctx context.Context, manifest *Manifest) bool {
 	if manifest.Originals.MissingCount > 0 || manifest.Originals.RowOnlyCount == 0 {
 		return manifest.Originals.MissingCount > 0
 	}
-	// A finished export can be verified without a server, so only the refusal of a running node is retried.
-	list, err := e.server.WithRetryFilter(func(err error) bool {
-		problem, isProblem := errors.AsType[*api.Problem](err)
-		return isProblem && problem.Code != client.CodeHTTPError
-	}).ListSources(ctx)
+	list, err := e.probeSources(ctx)
 	if err != nil {
 		return false
 	}
@@ -115,6 +133,9 @@ func (e *exporter) canAddOriginals(ctx context.Context, manifest *Manifest) bool
 // writeDerivedFiles reads the whole output, writes what follows from its rows, and last the manifest.
 func (e *exporter) writeDerivedFiles(ctx context.Context, manifest *Manifest) (err error) {
 	lister := &itemLister{manifest: manifest}
+	if lister.isMissing, err = e.readMissingRowNumbers(manifest); err != nil {
+		return err
+	}
 	if e.needsCopies() {
 		lister.copies = new(client.CopyIndex)
 	}
@@ -167,6 +188,8 @@ func (e *exporter) writePendingManifest(manifest *Manifest, items Content, copie
 // itemLister turns the rows of the output into items, and counts them in manifest.
 type itemLister struct {
 	manifest *Manifest
+	// isMissing is the result of readMissingRowNumbers.
+	isMissing map[int64]bool
 	// copies and downloader are nil unless they were requested.
 	copies     *client.CopyIndex
 	downloader *downloader
@@ -242,7 +265,8 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 	if item.IsTruncated {
 		l.manifest.TruncatedRowCount++
 	}
-	if item.IsUnsearched {
+	item.isObsolete = l.isMissing[rowNumber] && ledger.IsRefusedContainer(row.ID, row.fields)
+	if item.IsUnsearched && !item.isObsolete {
 		l.manifest.UnsearchedRowCount++
 	}
 	if item.MayRepeat {

@@ -131,6 +131,10 @@ func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 	downloads.SetLimit(maxDownloadCount)
 	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
 		item := &items[index]
+		if item.isObsolete {
+			d.countItem(item)
+			continue
+		}
 		if earlier := listed[index]; earlier != nil && (earlier.Original != nil || !d.SaveOriginals || earlier.OriginalError == "" && !d.infoByName[item.Source].HasContent) {
 			item.Original, item.OriginalError = earlier.Original, earlier.OriginalError
 			d.countItem(item)
@@ -144,7 +148,10 @@ func (d *downloader) saveOriginals(ctx context.Context, items []Item) error {
 			return err
 		})
 	}
-	return downloads.Wait()
+	if err := downloads.Wait(); err != nil {
+		return err
+	}
+	return errors.Join(syncDirectory(d.resolvePath(directory)), syncDirectory(d.resolvePath(d.originals.Directory)))
 }
 
 // listSavedOriginals maps each row number in directory to its receipt, and removes the partial files of a crash.
@@ -172,7 +179,7 @@ func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *Fi
 	if err := os.MkdirAll(filepath.Dir(filePath), directoryMode); err != nil {
 		return err
 	}
-	_, err = replaceFile(filePath, copyFrom(body), func(content Content) error {
+	_, err = replaceFileWithoutDirectorySync(filePath, copyFrom(body), func(content Content) error {
 		original.Content = content
 		var err error
 		switch {

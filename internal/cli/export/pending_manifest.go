@@ -1,6 +1,9 @@
 package export
 
-import "os"
+import (
+	"os"
+	"path/filepath"
+)
 
 // getPendingManifestPath names the file that holds a new manifest while the item list is replaced. Two files cannot be
 // replaced at once, so the replacement of the item list is the commit, and a rerun completes it.
@@ -10,7 +13,10 @@ func (e *exporter) publishPendingManifest() error {
 	if err := e.checkOutputPath(); err != nil {
 		return err
 	}
-	return os.Rename(e.getPendingManifestPath(), GetManifestPath(e.OutputPath))
+	if err := os.Rename(e.getPendingManifestPath(), GetManifestPath(e.OutputPath)); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(e.OutputPath))
 }
 
 // recoverPendingManifest replaces manifest by the pending one of an interrupted run, if that run has committed.

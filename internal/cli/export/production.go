@@ -49,12 +49,14 @@ type Production struct {
 	DocumentCount int64 `json:"document_count"`
 	// LastControlNumber is empty without a document.
 	LastControlNumber string `json:"last_control_number,omitempty"`
-	// ExceptionCount counts the documents with a value in EXCEPTIONS, and MissingNativeCount those without a native.
+	// ExceptionCount counts the documents with a value in EXCEPTIONS, and MissingNativeCount the rows that have no native.
 	ExceptionCount     int64 `json:"exception_count"`
 	MissingNativeCount int64 `json:"missing_native_count"`
 	// MissingAttachmentCount counts the attachments that rows name and that their originals do not hold.
-	MissingAttachmentCount int64  `json:"missing_attachment_count,omitempty"`
-	Directory              string `json:"directory"`
+	MissingAttachmentCount int64 `json:"missing_attachment_count,omitempty"`
+	// ReplacementByControlNumber maps a document without a native to the first of the family that a later run has appended for its row.
+	ReplacementByControlNumber map[string]string `json:"replacements,omitempty"`
+	Directory                  string            `json:"directory"`
 }
 
 type productionCheckpoint struct {
@@ -130,7 +132,7 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 	}
 	inner := p.Options
 	inner.OutputPath, inner.SaveOriginals = p.getRowsPath(), true
-	if finished != nil && !p.CatchUp && !fileExists(GetCheckpointPath(inner.OutputPath)) && !p.hasUnproducedRows() {
+	if finished != nil && !p.CatchUp && !fileExists(GetCheckpointPath(inner.OutputPath)) && !p.hasUnproducedRows() && !p.canAmend(ctx, finished) {
 		return finished, nil
 	}
 	if p.progress.Production.RowCount > 0 && !fileExists(inner.OutputPath) {
@@ -143,13 +145,17 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 	if err != nil {
 		return nil, err
 	}
-	if err := p.verifyProducedRows(); err != nil {
+	lateFamilies, err := p.verifyProducedRows()
+	if err != nil {
 		return nil, err
+	}
+	if finished != nil && len(lateFamilies) == 0 && finished.hasSameFiles(manifest) { // The manifest may have been signed.
+		return finished, nil
 	}
 	if p.sourceInfoByName, err = p.fetchSourceInfo(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.writeDocuments(ctx, manifest); err != nil {
+	if err := p.writeDocuments(ctx, manifest, lateFamilies); err != nil {
 		return nil, err
 	}
 	p.convertManifest(manifest)
@@ -157,6 +163,18 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 		return nil, err
 	}
 	return manifest, os.Remove(GetCheckpointPath(p.OutputPath))
+}
+
+// canAmend reports whether a rerun may add a native, a tagged row or the list of copies to the production of finished.
+func (p *producer) canAmend(ctx context.Context, finished *Manifest) bool {
+	isRepairable := finished.Production.MissingNativeCount > 0 || finished.hasFailedLookups()
+	return p.ListCopies && finished.Copies == nil || isRepairable && fileExists(p.getRowsPath()) && p.canRepair(ctx)
+}
+
+// hasSameFiles reports whether the manifest of a production already describes the files of its export.
+func (m *Manifest) hasSameFiles(exported *Manifest) bool {
+	return m.Items != nil && m.Items.Content == exported.Items.Content && len(m.CatchUps) == len(exported.CatchUps) &&
+		(m.Copies == nil) == (exported.Copies == nil)
 }
 
 // hasUnproducedRows reports whether a catch-up has finished the export, and was interrupted before the load file.
@@ -253,6 +271,7 @@ func (p *producer) saveProgress() error {
 // convertManifest turns the manifest of the export into that of the production.
 func (p *producer) convertManifest(manifest *Manifest) {
 	name := filepath.Base(p.OutputPath)
+	p.progress.Production.MissingNativeCount = manifest.Originals.MissingCount
 	manifest.File, manifest.Search, manifest.Content = name, p.progress.Search, p.progress.Content
 	manifest.Production, manifest.Originals, manifest.FinishedAt = &p.progress.Production, nil, getPresentTime()
 	files := []*File{manifest.Items}

@@ -41,27 +41,36 @@ func (p *producer) verifyDocuments() error {
 }
 
 // verifyProducedRows checks that the export starts with the rows of the load file, which writeDocuments skips by their number.
-// An export that was restored from an older copy can have others in those positions.
-func (p *producer) verifyProducedRows() error {
+// An export that was restored from an older copy can have others in those positions. It returns the rows whose native has been
+// saved since they were produced.
+func (p *producer) verifyProducedRows() (lateFamilies []*family, _ error) {
 	file, err := os.Open(p.getRowsPath() + itemsSuffix)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
+	replacements, isReplacement := p.progress.Production.ReplacementByControlNumber, map[string]bool{}
+	for _, controlNumber := range replacements {
+		isReplacement[controlNumber] = true
+	}
 	items, lines := json.NewDecoder(file), p.scanDocuments()
 	for lines.Scan() {
 		getValue := func(column string) string { return getLoadFileValue(lines.Text(), column) }
-		if getValue("PARENTDOC") != "" {
+		controlNumber := getValue("BEGDOC")
+		if getValue("PARENTDOC") != "" || isReplacement[controlNumber] {
 			continue
 		}
 		var item Item
 		if err := items.Decode(&item); err != nil && !errors.Is(err, io.EOF) {
-			return fmt.Errorf("read the item list: %w", err)
+			return nil, fmt.Errorf("read the item list: %w", err)
 		}
 		if !isLoadFileValue(getValue("SOURCE"), item.Source) || !isLoadFileValue(getValue("SOURCEID"), item.ID) {
-			return fmt.Errorf("%q is not the export from which document %s was produced; restore the directory as the last run has left it",
-				p.OutputPath+workSuffix, getValue("BEGDOC"))
+			return nil, fmt.Errorf("%q is not the export from which document %s was produced; restore the directory as the last run has left it",
+				p.OutputPath+workSuffix, controlNumber)
+		}
+		if item.Original != nil && getValue("NATIVEPATH") == "" && replacements[controlNumber] == "" {
+			lateFamilies = append(lateFamilies, &family{item: item, replacedNumber: controlNumber})
 		}
 	}
-	return lines.Err()
+	return lateFamilies, lines.Err()
 }

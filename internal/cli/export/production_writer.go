@@ -16,6 +16,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,14 +38,16 @@ type family struct {
 	item Item
 	// rowText is the line of the row in the export.
 	rowText []byte
+	// replacedNumber is the control number under which the row was produced without its native, or "".
+	replacedNumber string
 	// missingAttachmentCount is a result of listDocuments, and the remaining members are that of writeFamily.
 	missingAttachmentCount        int64
 	lines                         []byte
 	documentCount, exceptionCount int64
 }
 
-// writeDocuments appends the rows of the export that the load file lacks.
-func (p *producer) writeDocuments(ctx context.Context, manifest *Manifest) (err error) {
+// writeDocuments appends lateFamilies, and the rows of the export that the load file lacks.
+func (p *producer) writeDocuments(ctx context.Context, manifest *Manifest, lateFamilies []*family) (err error) {
 	if err := p.saveProgress(); err != nil {
 		return err
 	}
@@ -64,10 +67,15 @@ func (p *producer) writeDocuments(ctx context.Context, manifest *Manifest) (err 
 	}
 	defer itemsFile.Close()
 	p.lastSaveTime = time.Now()
+	for families := range slices.Chunk(lateFamilies, familyBatchCount) {
+		if err == nil {
+			err = p.writeFamilies(ctx, families, rows)
+		}
+	}
 	for items := json.NewDecoder(itemsFile); items.More() && err == nil; {
 		var families []*family
-		if families, err = p.readFamilies(items, rows); err == nil {
-			err = p.writeFamilies(ctx, families)
+		if families, err = p.readFamilies(items); err == nil {
+			err = p.writeFamilies(ctx, families, rows)
 		}
 		if p.OnProductionProgress != nil {
 			p.OnProductionProgress(p.progress.Production.RowCount, manifest.RowCount)
@@ -79,26 +87,21 @@ func (p *producer) writeDocuments(ctx context.Context, manifest *Manifest) (err 
 	return errors.Join(err, p.syncProgress())
 }
 
-func (p *producer) readFamilies(items *json.Decoder, rows io.ReaderAt) (families []*family, _ error) {
+func (p *producer) readFamilies(items *json.Decoder) (families []*family, _ error) {
 	for items.More() && len(families) < familyBatchCount {
 		next := new(family)
 		if err := items.Decode(&next.item); err != nil {
 			return nil, fmt.Errorf("read the item list: %w", err)
 		}
-		if next.item.RowNumber <= p.progress.Production.RowCount {
-			continue
+		if next.item.RowNumber > p.progress.Production.RowCount {
+			families = append(families, next)
 		}
-		next.rowText = make([]byte, next.item.ByteCount)
-		if _, err := rows.ReadAt(next.rowText, next.item.ByteOffset); err != nil {
-			return nil, fmt.Errorf("read row %d: %w", next.item.RowNumber, err)
-		}
-		families = append(families, next)
 	}
 	return families, nil
 }
 
 // writeFamilies handles the families concurrently. Each waits only for the number of documents before it.
-func (p *producer) writeFamilies(ctx context.Context, families []*family) error {
+func (p *producer) writeFamilies(ctx context.Context, families []*family, rows io.ReaderAt) error {
 	production := &p.progress.Production
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxFamilyWorkerCount))
@@ -108,6 +111,10 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family) error 
 		ownStart, nextStart := start, make(chan int64, 1)
 		start = nextStart
 		workers.Go(func() error {
+			current.rowText = make([]byte, current.item.ByteCount)
+			if _, err := rows.ReadAt(current.rowText, current.item.ByteOffset); err != nil {
+				return fmt.Errorf("read row %d: %w", current.item.RowNumber, err)
+			}
 			documents, err := p.listDocuments(ctx, current)
 			if err != nil {
 				return fmt.Errorf("row %d: %w", current.item.RowNumber, err)
@@ -128,14 +135,18 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family) error 
 		if err := p.appendLines(current.lines); err != nil {
 			return err
 		}
-		production.RowCount++
+		if current.replacedNumber == "" {
+			production.RowCount++
+		} else {
+			if production.ReplacementByControlNumber == nil {
+				production.ReplacementByControlNumber = map[string]string{}
+			}
+			production.ReplacementByControlNumber[current.replacedNumber] = production.formatNumber(production.DocumentCount)
+		}
 		production.DocumentCount += current.documentCount
 		production.ExceptionCount += current.exceptionCount
 		production.MissingAttachmentCount += current.missingAttachmentCount
 		production.LastControlNumber = production.formatNumber(production.DocumentCount - 1)
-		if current.item.OriginalError != "" {
-			production.MissingNativeCount++
-		}
 	}
 	if time.Since(p.lastSaveTime) < productionCheckpointInterval {
 		return nil

@@ -31,6 +31,7 @@ const (
 	maxScanCount = 4
 	// maxConcurrentLookupCount is a quarter of the default of user_limits.max_concurrency.
 	maxConcurrentLookupCount = 8
+	sourceFailedPrefix       = "the source failed: "
 )
 
 // ErrContainerRefused is part of the error of a Selection whose rows may be in a part of a source that it does not serve.
@@ -48,6 +49,14 @@ type Review struct {
 type MissingRow struct {
 	api.RecordReference
 	Reason string `json:"reason"`
+}
+
+// hasFailedLookups reports whether a row of a Selection is missing only because of a fault of its source. A rerun then looks up
+// the missing rows in a pass, which appends like a catch-up.
+func (m *Manifest) hasFailedLookups() bool {
+	return slices.ContainsFunc(m.MissingRows, func(row MissingRow) bool {
+		return strings.HasPrefix(row.Reason, sourceFailedPrefix) || strings.HasSuffix(row.Reason, ErrContainerRefused.Error())
+	})
 }
 
 // describe returns the zero value if s is nil.
@@ -95,6 +104,9 @@ func (e *exporter) copySelectedRows(ctx context.Context) error {
 		}
 		c.takePending(row.RecordReference)
 	}
+	if err := c.takeBaseRows(); err != nil {
+		return err
+	}
 	e.state.MissingRows = nil
 	if err := c.omitConflicts(); err != nil {
 		return err
@@ -111,6 +123,21 @@ func (e *exporter) copySelectedRows(ctx context.Context) error {
 	}
 	slices.SortFunc(e.state.MissingRows, func(a, b MissingRow) int { return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.ID, b.ID)) })
 	return c.writeBatch(&client.Batch{Summary: summary})
+}
+
+// takeBaseRows excludes the rows of the output from a pass, which neither looks them up nor lists them as missing.
+func (c *selectionCopier) takeBaseRows() error {
+	if c.base == nil {
+		return nil
+	}
+	for row, err := range c.iterateBaseRows() {
+		if err != nil {
+			return err
+		}
+		c.takePending(row.RecordReference)
+		c.ledger.Observe(row.identify(c.ledger))
+	}
+	return nil
 }
 
 // omitConflicts fails if reviewers disagree on a pending row, or with AllowIncomplete records it as missing.
@@ -240,7 +267,7 @@ func (c *selectionCopier) lookUp(ctx context.Context, sourceName, queryText stri
 	case c.Request.AllowIncomplete && errors.Is(err, ErrContainerRefused):
 		c.addMissingRows(c.listPending(sourceName, ids), err.Error())
 	case c.Request.AllowIncomplete && hasProblemCode(err, api.CodeSourceFailed):
-		c.addMissingRows(c.listPending(sourceName, ids), "the source failed: "+err.Error())
+		c.addMissingRows(c.listPending(sourceName, ids), sourceFailedPrefix+err.Error())
 	default:
 		return err
 	}

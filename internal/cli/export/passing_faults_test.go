@@ -1,0 +1,114 @@
+package export
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
+)
+
+var (
+	allFormats    = []string{"rows.jsonl", "rows.csv", "VOL1.dat"}
+	refusedFolder = api.Row{Source: "mail", ID: "0.0", Fields: []byte(`{"unsearchable_parts":["folder: refused by the server"],"unsearched_fields":["text"]}`)}
+)
+
+// denyOriginals fails the downloads of the ids in the returned set.
+func (f *fixture) denyOriginals(ids ...string) *[]string {
+	f.overridePath("/v1/records/content", func(writer http.ResponseWriter, request *http.Request) {
+		if slices.Contains(ids, request.FormValue("id")) {
+			apitest.Reply(newSourceProblem(api.SourceInvalidResponse))(writer, request)
+			return
+		}
+		f.handler.ServeHTTP(writer, request)
+	})
+	return &ids
+}
+
+func TestCatchUpCompletesAnExportOnceARefusedFolderIsServed(t *testing.T) {
+	for _, fileName := range allFormats {
+		for _, isRefusedInExport := range []bool{false, true} {
+			f := newFixtureOfFormat(t, fileName, 2)
+			f.handler.Sources = []api.ExportedSource{describeSource("mail", api.StatusExhausted)}
+			f.denyOriginals(refusedFolder.ID)
+			rows, expectedRowCount := f.handler.Rows, 2
+			if isRefusedInExport {
+				f.handler.Rows, expectedRowCount = []api.Row{rows[0], refusedFolder}, 3
+			}
+			assert.Equal(t, !isRefusedInExport, f.runExport().Complete, fileName)
+			f.CatchUp, f.handler.Rows = true, []api.Row{rows[0], refusedFolder}
+			assert.False(t, f.runExport().Complete, fileName)
+			f.handler.Rows = rows
+			manifest := f.runExport()
+			assert.Empty(t, manifest.IncompleteReasons, fileName)
+			assert.EqualValues(t, expectedRowCount, manifest.RowCount, fileName)
+		}
+	}
+}
+
+func TestRerunOfAProductionAppendsEachMissingNativeOnce(t *testing.T) {
+	f := newProductionFixture(t, 4, nil)
+	rows := f.handler.Rows
+	f.handler.Rows, f.Request.AllowIncomplete = rows[:3], true
+	deniedIDs := f.denyOriginals("0", "1")
+	assert.EqualValues(t, 2, f.runExport().Production.MissingNativeCount)
+	before := f.readDocuments()
+	manifestPath := GetManifestPath(f.OutputPath)
+	signed, server := f.readFiles()[manifestPath], f.server
+	f.ClientVersion = "later"
+	f.runExport()
+	stopped := httptest.NewServer(f.handler)
+	stopped.Close()
+	f.server, _ = client.New(stopped.URL, client.Options{MaxAttempts: 1})
+	f.runExport()
+	assert.Equal(t, signed, f.readFiles()[manifestPath])
+	*deniedIDs, f.server = []string{"0"}, server
+	assert.EqualValues(t, 1, f.runExport().Production.MissingNativeCount)
+	*deniedIDs, f.handler.Rows, f.CatchUp = nil, rows, true
+	f.runExport()
+	manifest, documents := f.runExport(), f.readDocuments()
+	assert.True(t, manifest.Complete)
+	assert.Equal(t, before, documents[:3])
+	assert.Equal(t, "0\n1\n2\n1\n0\n3\n", joinColumn(documents, "SOURCEID"))
+	assert.Equal(t, apitest.FormatOriginal("1"), documents[3]["NATIVE"])
+	assert.Equal(t, map[string]string{"ACME00000008": "ACME00000010", "ACME00000007": "ACME00000011"}, manifest.Production.ReplacementByControlNumber)
+}
+
+func TestFinishedProductionListsItsCopies(t *testing.T) {
+	f := newProductionFixture(t, 2, nil)
+	content := f.runExport().Content
+	f.ListCopies = true
+	manifest := f.runExport()
+	require.NotNil(t, manifest.Copies)
+	assert.Equal(t, content, manifest.Content)
+}
+
+func TestRerunOfAReviewReadsTheSourceThatHadFailed(t *testing.T) {
+	for _, fileName := range allFormats {
+		for _, lastLines := range [][]any{
+			{api.ExportLine{Error: newSourceProblem(api.SourceInvalidResponse)}}, {api.ExportLine{Row: &refusedFolder}, api.ExportLine{End: true}},
+		} {
+			f := newFixtureOfFormat(t, fileName, 3)
+			f.selectRows(`{"source":"mail","id":"0","tags":["hot"]}{"source":"mail","id":"1","tags":["hot"]}`, "hot")
+			f.Request.AllowIncomplete = true
+			for range 2 {
+				f.handler.Intercept(apitest.Reply(append([]any{api.ExportLine{Row: &f.handler.Rows[0]}, api.ExportLine{PageToken: "a"}}, lastLines...)...))
+				manifest := f.runExport()
+				assert.Equal(t, []int{1, 1}, []int{int(manifest.RowCount), len(manifest.MissingRows)}, fileName)
+			}
+			manifest := f.runExport()
+			assert.Empty(t, manifest.IncompleteReasons, fileName)
+			assert.EqualValues(t, 2, manifest.RowCount, fileName)
+			assert.Zero(t, manifest.GetLastCatchUp().MissingRowCount, fileName)
+			files := f.readFiles()
+			f.runExport()
+			assert.Equal(t, files, f.readFiles(), fileName)
+		}
+	}
+}

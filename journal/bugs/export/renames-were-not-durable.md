@@ -1,0 +1,7 @@
+# An export did not sync its directories
+
+Found by reading the code. After a power loss, the removal of a checkpoint could outlast the rename of the manifest, and an item list the rename of an original.
+
+Fix: each rename is followed by a sync of its directory. Originals share one for each 1,000 rows.
+
+Cost: one more `fsync` for each checkpoint. The order of the calls was checked with `strace`; a power loss was not tried.

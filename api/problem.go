@@ -70,6 +70,8 @@ const (
 	SourceUnknownValue SourceCode = "unknown_value"
 	// SourcePartlyServed is the notice that a source's API may not serve all of its partitions, such as mailboxes.
 	SourcePartlyServed SourceCode = "partly_served"
+	// SourceNoAddresses is the notice that the query has a mail address, and a source names some parties without theirs.
+	SourceNoAddresses SourceCode = "no_addresses"
 	// SourceWithheld is the notice that a count includes rows which stand for content that their source has withheld.
 	SourceWithheld SourceCode = "withheld"
 	// SourceMatching is the notice that a source applied terms of the query by its own rules, which fedsearch cannot widen.

@@ -16,7 +16,7 @@ func (w *openedWalk) listNotices() (notices []api.SourceFailure) {
 			continue
 		}
 		for _, notice := range bound.capabilities.Notices {
-			if notice.Code == api.SourceMatching {
+			if notice.Code == api.SourceMatching || notice.Code == api.SourceNoAddresses {
 				continue
 			}
 			if _, isRead := planned.Schema.Find(notice.Field); isRead || notice.Field == "" {
@@ -24,7 +24,8 @@ func (w *openedWalk) listNotices() (notices []api.SourceFailure) {
 			}
 		}
 	}
-	notices = slices.Concat(listQueryNotices(w.token.Plan.Query), notices, w.listUnknownValueNotices(), w.listMatchingNotices(), w.listExtractionNotices())
+	notices = slices.Concat(listQueryNotices(w.token.Plan.Query), notices, w.listUnknownValueNotices(), w.listMatchingNotices(),
+		w.listAddressNotices(), w.listExtractionNotices())
 	return slices.CompactFunc(notices, func(a, b api.SourceFailure) bool { return a.Source == b.Source && a.Detail == b.Detail })
 }
 

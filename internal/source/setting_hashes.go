@@ -12,11 +12,13 @@ type SettingHashes struct {
 	ValueByField, PushdownByField map[string]uint64
 	// LaterByField is the part of ValueByField that a walk of RuleRevisionFormat6 may lack.
 	LaterByField map[string]uint64
-	// Scope covers the scope_id of a REST entry or, without one, equals AddressScope, which covers its address and constant
+	// Scope covers the scope_id of a REST entry or, without one, equals AddressScope, which covers its address, account and constant
 	// parameters. Format5Scope covers those parts of them that tokens of format 5 pin. No sum includes these hashes, because
 	// earlier tokens lack them. CanHaveScope is true for every source of a type with such settings.
 	Scope, AddressScope, Format5Scope uint64
 	CanHaveScope                      bool
+	// Format6Scopes holds Scope and AddressScope without the account, if they cover one.
+	Format6Scopes []uint64
 }
 
 // ListScopes returns the scope of a new stream, and then the others under which a stored position is valid. h may be nil.
@@ -24,7 +26,7 @@ func (h *SettingHashes) ListScopes() []uint64 {
 	if h == nil || !h.CanHaveScope {
 		return nil
 	}
-	return []uint64{h.Scope, h.AddressScope, h.Format5Scope}
+	return append([]uint64{h.Scope, h.AddressScope, h.Format5Scope}, h.Format6Scopes...)
 }
 
 // OmitLaterSettings returns h as a release of RuleRevisionFormat6 has computed it. h may be nil.

@@ -44,7 +44,9 @@ func (d *GatewayDescription) removeLaterAdditions() {
 			delete(d.TraitsByField, name)
 		}
 	}
-	d.Notices = slices.DeleteFunc(d.Notices, func(notice source.Notice) bool { return notice.Code == api.SourceMatching })
+	d.Notices = slices.DeleteFunc(d.Notices, func(notice source.Notice) bool {
+		return notice.Code == api.SourceMatching || notice.Code == api.SourceNoAddresses
+	})
 	// The notice on the time of a bucket has changed, and ends its scope too.
 	for index, notice := range d.Notices {
 		if notice.Code == api.SourceUploadTime {

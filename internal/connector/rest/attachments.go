@@ -6,7 +6,6 @@ import (
 	"errors"
 	"mime"
 	"net/http"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -43,18 +42,6 @@ var errAttachmentWithheld = errors.New("the API refuses an attachment that a lat
 
 func (o *attachmentOptions) getName(attachment gjson.Result) string {
 	return cmp.Or(attachment.Get(o.Name).String(), "attachment")
-}
-
-// isSubstitute reports whether response holds a web page, such as a login form, or an error in JSON in place of file.
-func isSubstitute(response *http.Response, file extract.File, listedBytes int64) bool {
-	if int64(len(file.Content)) == listedBytes {
-		return false
-	}
-	contentType, listedType := strings.ToLower(response.Header.Get("Content-Type")), strings.ToLower(path.Ext(file.Name)+file.MediaType)
-	if strings.Contains(contentType, "json") && !strings.Contains(listedType, "json") {
-		return isTruthy(gjson.GetBytes(file.Content, "error")) || isTruthy(gjson.GetBytes(file.Content, "errors"))
-	}
-	return strings.HasPrefix(contentType, "text/html") && !strings.Contains(listedType, "htm")
 }
 
 func (c *connector) hasAttachments() bool {

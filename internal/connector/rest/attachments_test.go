@@ -118,3 +118,32 @@ func TestErrorOrNothingInPlaceOfAnAttachmentIsNotSearchedAsItsText(t *testing.T)
 		})
 	}
 }
+
+func TestXMLErrorInPlaceOfAnAttachmentIsWithheld(t *testing.T) {
+	t.Parallel()
+	const failure = `<?xml version="1.0"?><Error><Code>AccessDenied</Code></Error>`
+	for _, testCase := range []struct {
+		name, contentType, content string
+		size                       int
+		isWithheld                 bool
+	}{
+		{"minutes.txt", "application/xml", failure, 5000, true},
+		{"minutes.docx", "text/xml; charset=utf-8", "<fault>denied</fault>", 5000, true},
+		{"minutes.pdf", "application/problem+xml", "<problem/>", 5000, true},
+		{"ledger.xml", "application/xml", failure, 5000, true},
+		{"ledger.xml", "application/xml", "<ledger>fee</ledger>", 5000, false},
+		{"invoice.ubl", "application/xml", "<invoice>fee</invoice>", 5000, false},
+		{"log.txt", "application/xml", failure, len(failure), false},
+	} {
+		mock := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			if strings.HasSuffix(request.URL.Path, "/$value") {
+				writer.Header().Set("Content-Type", testCase.contentType)
+				return testCase.content
+			}
+			attachments := []object{{"id": "1", "name": testCase.name, "size": testCase.size}}
+			return object{"value": []object{{"id": "a", "receivedDateTime": "2024-03-01T08:00:00Z", "hasAttachments": true, "attachments": attachments}}}
+		})
+		ids := conformance.SearchIDs(t, openConnector(t, mock.url, presetEntries["graph_mail"]), "offshore")
+		assert.Equal(t, testCase.isWithheld, len(ids) == 1, "%+v", testCase)
+	}
+}

@@ -47,6 +47,9 @@ func newKeysetBatch(entries []entry, isLast bool, limit int) *batch {
 
 // emitBatch completes the rows of listed by their details, yields them, and returns the cursor that follows them.
 func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, listed *batch, yield func(*source.Row) error) (source.Cursor, error) {
+	if err := c.checkScopeColumns(ctx); err != nil {
+		return source.Cursor{}, err
+	}
 	drafts := make([]*rowDraft, len(listed.entries))
 	for index, listedRow := range listed.entries {
 		var err error

@@ -44,8 +44,9 @@ type connector struct {
 	// addedFields are those that the connector declares and fills itself.
 	addedFields []string
 	admission   *httpsource.Admission
-	// countedUnits is shared by the copies of the connector.
-	countedUnits *atomic.Pointer[unitSelection]
+	// countedUnits and hasValidScope are shared by the copies of the connector.
+	countedUnits  *atomic.Pointer[unitSelection]
+	hasValidScope *atomic.Bool
 	// addressID is the result of pinning.GetScopeID.
 	addressID string
 	// discoveryHash is the result of pinning.HashPartitionDiscovery.
@@ -71,7 +72,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		settings:  settings, addressID: pinning.GetScopeID(settings),
 	}
 	c.environment = environment
-	c.countedUnits = new(atomic.Pointer[unitSelection])
+	c.countedUnits, c.hasValidScope = new(atomic.Pointer[unitSelection]), new(atomic.Bool)
 	if c.recognizer, err = ocr.Open(settings); err != nil {
 		return nil, err
 	}
@@ -88,7 +89,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, settings.Errorf("ordered_by", "%v", err)
 	}
 	c.capabilities.Schema = c.extendSchema(settings)
-	c.capabilities.Notices = source.ListMatchingNotices(c.schema)
+	c.capabilities.Notices = append(source.ListMatchingNotices(c.schema), c.addressNotices...)
 	c.Pool.WarmCount = minWarmConnectionCount
 	if len(c.details) > 0 {
 		c.Pool.WarmCount += c.admission.PipelineDepth
@@ -242,6 +243,9 @@ func (c *connector) readBatch(ctx context.Context, request source.PageRequest) (
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
 	if c.Response.Total == "" {
 		return api.HitCount{}, errors.ErrUnsupported
+	}
+	if err := c.checkScopeColumns(ctx); err != nil {
+		return api.HitCount{}, err
 	}
 	sent := c.newCall(source.PageRequest{Filter: filter, Order: source.OrderSource})
 	sent.limit = 1

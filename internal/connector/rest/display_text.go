@@ -58,6 +58,17 @@ func listCustomValues(fields, _ string) string {
 	return formatArray(values)
 }
 
+// hasAssetReferences implements the path "@jira_has_assets". It is true if a custom field holds objects of Assets, of which the API gives only ids.
+func hasAssetReferences(fields, _ string) string {
+	for name, found := range gjson.Parse(fields).ForEach {
+		if strings.HasPrefix(name.Str, "customfield_") && found.Type == gjson.JSON &&
+			slices.ContainsFunc(found.Array(), func(element gjson.Result) bool { return element.Get("objectId").Exists() }) {
+			return "true"
+		}
+	}
+	return "false"
+}
+
 // appendShownValues appends the JSON strings of the scalars in found.
 func appendShownValues(values []string, found gjson.Result) []string {
 	switch {

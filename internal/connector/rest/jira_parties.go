@@ -15,6 +15,9 @@ const (
 	jiraLacksAddressSuffix = "|@jira_lacks_address"
 )
 
+// jiraAssetsPart is the key of response.unsearchable in the preset jira.
+const jiraAssetsPart = "objects of Assets"
+
 // listJiraParties implements the path "@jira_parties". It returns the names and the visible addresses of users, a user of Jira or an
 // array of them. A single user without an address gives only the name.
 func listJiraParties(users, _ string) string {
@@ -40,7 +43,8 @@ func lacksJiraAddress(users, _ string) string {
 	}))
 }
 
-// cloneWithoutJiraAddresses returns the connector for a walk with source.RuleRevisionFormat6, whose rows have only the names of users.
+// cloneWithoutJiraAddresses returns the connector for a walk with source.RuleRevisionFormat6, whose rows have only the names of
+// users, and list no objects of Assets.
 func (c *connector) cloneWithoutJiraAddresses() *connector {
 	selectNames := func(members []memberMapping) []memberMapping {
 		members = slices.Clone(members)
@@ -60,5 +64,7 @@ func (c *connector) cloneWithoutJiraAddresses() *connector {
 	}
 	options.Response.UnknownAddresses = maps.Clone(options.Response.UnknownAddresses)
 	maps.DeleteFunc(options.Response.UnknownAddresses, func(_, path string) bool { return strings.HasSuffix(path, jiraLacksAddressSuffix) })
+	options.Response.Unsearchable = maps.Clone(options.Response.Unsearchable)
+	delete(options.Response.Unsearchable, jiraAssetsPart)
 	return &cloned
 }

@@ -83,3 +83,17 @@ func TestJiraWalkOfFormat6HasOnlyNames(t *testing.T) {
 	assert.Contains(t, rows[6].json, `"author":["Lee","lee@south.example"]`)
 	assert.Contains(t, rows[0].json, "lacks_address")
 }
+
+func TestJiraListsACustomFieldOfAssets(t *testing.T) {
+	t.Parallel()
+	asset := object{"workspaceId": "0f6c", "id": "0f6c:88", "objectId": "88"}
+	server := startAPI(t, func(http.ResponseWriter, *http.Request) any {
+		var issues []object
+		for index, value := range []any{[]object{asset}, asset, []object{}, object{"id": "1", "value": "Cayman"}, nil} {
+			fields := object{"created": "2024-03-01T08:00:00.000+0000", "comment": object{"total": 0, "comments": []object{}}, "customfield_10050": value}
+			issues = append(issues, object{"id": fmt.Sprint(index + 1), "fields": fields})
+		}
+		return object{"isLast": true, "issues": issues}
+	})
+	checkQueries(t, openConnector(t, server.url, presetEntries["jira"]), map[string]string{"unsearchable:true": "1 2", "cayman": "4"})
+}

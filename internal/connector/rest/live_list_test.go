@@ -98,3 +98,21 @@ func TestLeadingRowsWithoutATimeInTheOppositeOrderHideNoResultCap(t *testing.T) 
 		}
 	}
 }
+
+func TestListThatEndsWithAnEmptyReplyEndsDespiteArrivals(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		mock, requestCount := &sortedAPI{rows: listSortedRows(0, 50, 1)}, 0
+		expectedIDs := mock.listIDs()
+		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			if requestCount++; requestCount%3 == 0 {
+				mock.rows = listSortedRows(0, len(mock.rows)+1, 1)
+			}
+			return mock.serve(writer, request)
+		})
+		entry := sortedEntry{style: "time", ordersTiesByID: true, settings: "null_keys: none"}.format()
+		reader := newPageReader(api.OrderOldest, 20)
+		reader.requireAllRows(t, openEngine(openConnector(t, server.url, strings.Replace(entry, "has_more: more, ", "", 1))), expectedIDs)
+		server.applyChange(func() { assert.Less(t, requestCount, 30) })
+	})
+}

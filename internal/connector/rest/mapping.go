@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/htmltext"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
@@ -200,6 +201,9 @@ func (d *rowDraft) collectValues(member memberMapping, parent gjson.Result) {
 func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string {
 	if member.fieldType == query.Text && isDocumentTree(found) {
 		return formatString(readDocumentTree(found))
+	}
+	if d.owner.isServiceNow() && hasCiphertext(found.Str) {
+		d.noteUnsearchable(extract.ReasonEncrypted.FormatPart(member.name))
 	}
 	isBlank := found.Type == gjson.String && found.Str == ""
 	switch {

@@ -11,6 +11,7 @@ func init() {
 	gjson.AddModifier("graph_parties", listGraphParties)
 	gjson.AddModifier("graph_lacks_address", lacksGraphAddress)
 	gjson.AddModifier("jira_custom_values", listCustomValues)
+	gjson.AddModifier("jira_has_assets", hasAssetReferences)
 	gjson.AddModifier("jira_parties", listJiraParties)
 	gjson.AddModifier("jira_lacks_address", lacksJiraAddress)
 	gjson.AddModifier("jira_mentions", listMentions)

@@ -88,6 +88,7 @@ type options struct {
 	schema                      query.Schema
 	maxPageSize, maxCursorBytes int
 	presetParticipants          []string
+	addressNotices              []source.Notice
 	nullKeys                    source.NullKeys
 	readMode                    string
 	// hasCredentials is the result of pinning.HasCredentials. isAnonymous is true if the entry has none, and declares no check itself.

@@ -49,6 +49,7 @@ func loadOptions(settings *config.Source) (*options, error) {
 		}
 		merged.presetParticipants = preset.Participants
 		merged.dropOverriddenClaims(&own, settings)
+		merged.addressNotices = merged.listAddressNotices(&own)
 	}
 	if err := merged.applyLayer(settings); err != nil {
 		return nil, err

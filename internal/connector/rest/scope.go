@@ -63,7 +63,7 @@ func (c *connector) formatScope(description string, variables map[string]string)
 			selection[name] = redactCredential(name, text)
 		}
 	}
-	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", c.addressID, c.Request.Path, selection, c.Request.Query["type"]))
+	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", pinning.RemoveAccountHash(c.addressID), c.Request.Path, selection, c.Request.Query["type"]))
 	text := strings.TrimSuffix(description+" on "+c.baseURL.Host+"; "+c.describeUnservedPartitions(), "; ")
 	if c.NotSearched != "" {
 		text += "; not searched: " + c.NotSearched

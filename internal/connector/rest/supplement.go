@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
@@ -35,11 +36,11 @@ func (c *connector) addSupplements(ctx context.Context, memory source.MemoryAcco
 	}
 	groups := slices.Collect(slices.Chunk(drafts, maxSelectedIDCount))
 	return runConcurrently(ctx, min(c.admission.PipelineDepth, minWarmConnectionCount), groups, func(ctx context.Context, group []*rowDraft) error {
-		return prefixDetail("supplement", httpsource.RetryRowRequest(ctx, func() error { return c.addSupplement(ctx, memory, group) }))
+		return prefixDetail("supplement", c.addSupplement(ctx, memory, group))
 	})
 }
 
-// addSupplement marks a row that the reply lacks as withheld.
+// addSupplement marks a row that the reply lacks as withheld. After a reply that is too large, it asks for each half of drafts.
 func (c *connector) addSupplement(ctx context.Context, memory source.MemoryAccount, drafts []*rowDraft) error {
 	var ids []string
 	for _, draft := range drafts {
@@ -47,8 +48,18 @@ func (c *connector) addSupplement(ctx context.Context, memory source.MemoryAccou
 			ids = append(ids, draft.id)
 		}
 	}
-	received, err := c.fetchResource(ctx, c.Supplement.resource, c.bindRows(ids), memory)
-	if err != nil && !isRefusal(received, err) {
+	var received *reply
+	err := httpsource.RetryRowRequest(ctx, func() (err error) {
+		received, err = c.fetchResource(ctx, c.Supplement.resource, c.bindRows(ids), memory)
+		return err
+	})
+	switch {
+	case httpsource.HasCode(err, api.SourceOverlongPage) && len(drafts) > 1:
+		if err := c.addSupplement(ctx, memory, drafts[:len(drafts)/2]); err != nil {
+			return err
+		}
+		return c.addSupplement(ctx, memory, drafts[len(drafts)/2:])
+	case err != nil && !isRefusal(received, err):
 		return err
 	}
 	missing := slices.Clone(drafts)

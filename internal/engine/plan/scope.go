@@ -27,7 +27,7 @@ func (s *Source) checkScope(capabilities *source.Capabilities) *source.Error {
 	if s.ScopeHash == 0 || slices.ContainsFunc(capabilities.SettingHashes.ListScopes(), isPinned) {
 		return nil
 	}
-	return source.Errorf(api.SourceReconfigured, "its url, a constant parameter or its scope_id changed; "+
+	return source.Errorf(api.SourceReconfigured, "its url, its account, a constant parameter or its scope_id changed; "+
 		"if it has the same rows, set scope_id to the value that `fedsearch check` prints for the earlier entry")
 }
 

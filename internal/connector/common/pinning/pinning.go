@@ -60,7 +60,13 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 	}
 	if settings.Type == "rest" {
 		h.CanHaveScope = true
-		h.Scope, h.AddressScope = xxh3.HashString(GetScopeID(settings)), xxh3.HashString(deriveScopeID(h.values))
+		scopeID, derivedID := GetScopeID(settings), deriveAccountScopeID(h.values)
+		h.Scope, h.AddressScope = xxh3.HashString(scopeID), xxh3.HashString(derivedID)
+		for _, id := range []string{scopeID, derivedID} {
+			if earlierID := RemoveAccountHash(id); earlierID != id {
+				h.Format6Scopes = append(h.Format6Scopes, xxh3.HashString(earlierID))
+			}
+		}
 	}
 	if !h.CanHaveScope && cmp.Or(h.Common, h.TimeOrders) == 0 && len(h.ValueByField)+len(h.PushdownByField) == 0 {
 		return inner

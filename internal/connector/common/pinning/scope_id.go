@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,8 +13,11 @@ import (
 
 var defaultPortByScheme = map[string]string{"http": ":80", "https": ":443"}
 
+// derivedIDPattern matches a result of deriveAccountScopeID that has an account, and captures the hash of the address.
+var derivedIDPattern = regexp.MustCompile(`^([0-9a-f]{8})-[0-9a-f]{4}$`)
+
 // GetScopeID returns the scope_id of a REST entry. Without one it returns a hash of the entry's address and of its constant
-// parameters and headers, so declaring that hash keeps every position.
+// parameters and headers, and one of its account, so declaring that value keeps every position.
 func GetScopeID(settings *config.Source) string {
 	values := settings.ListValues()
 	for _, value := range values {
@@ -21,7 +25,29 @@ func GetScopeID(settings *config.Source) string {
 			return value.Text
 		}
 	}
-	return deriveScopeID(values)
+	return deriveAccountScopeID(values)
+}
+
+// RemoveAccountHash returns scopeID without the hash of an account, which tokens of format 6 and the text of a scope lack.
+func RemoveAccountHash(scopeID string) string {
+	return derivedIDPattern.ReplaceAllString(scopeID, "$1")
+}
+
+// deriveAccountScopeID is deriveScopeID, followed by a hash of the user name or the OAuth client id if the entry has one. A user name
+// with a password of at most one character is an API key, whose rotation selects no other rows.
+func deriveAccountScopeID(values []config.Value) string {
+	textByPath := map[string]string{}
+	for _, value := range values {
+		textByPath[strings.Join(value.Keys, ".")] = value.Text
+	}
+	account := textByPath["credentials.oauth2.client_id"]
+	if len(textByPath["credentials.basic.password"]+textByPath["credentials.basic.password_file"]) > 1 {
+		account += textByPath["credentials.basic.username"]
+	}
+	if account == "" {
+		return deriveScopeID(values)
+	}
+	return fmt.Sprintf("%s-%.2x", deriveScopeID(values), sha256.Sum256([]byte(strings.ToLower(account))))
 }
 
 // HasCredentials reports whether a REST entry has credentials, or a parameter or header that may hold some.

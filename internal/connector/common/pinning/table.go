@@ -147,7 +147,7 @@ var ruleByPathByType = map[string]map[string]rule{
 
 		"tls":                        ignoreHarmless,
 		"proxy":                      ignoreHarmless,
-		"credentials":                ignoreHarmless,
+		"credentials":                ignoreHarmless, // The account is in the scope.
 		"request.credentials_check":  ignoreHarmless,
 		"request.pipeline_depth":     ignoreHarmless,
 		"response.total":             ignoreHarmless,

@@ -69,6 +69,7 @@ response:
         no such endpoint; check url. This preset reads Jira Cloud: Jira Data Center and Server have /rest/api/2/search instead,
         with paging.type offset
     - {status: 410, detail: Jira has removed this endpoint}
+  unsearchable: {objects of Assets: fields|@jira_has_assets}
   unknown_addresses:
     author: fields.reporter|@jira_lacks_address
     assignee: fields.assignee|@jira_lacks_address

@@ -8,6 +8,7 @@ description:
   - the records of the ServiceNow table {table} that match {scope}, with their comments and work notes, that the account may read
   - the records of the ServiceNow table {table}, with their comments and work notes, that the account may read
 not_searched: attachments, archived records, related lists, catalog variables, the emails and earlier values in the activity stream, and encrypted columns whose key the account lacks
+required_members: sys_id,number,short_description,description,state,priority,opened_by.user_name,assigned_to.user_name,sys_created_on,sys_updated_on,comments,work_notes
 null_keys: none
 request:
   credentials_check: none
@@ -16,7 +17,13 @@ request:
     sysparm_query: "{filter}"
     sysparm_limit: "{limit}"
     sysparm_offset: "{offset}"
-    sysparm_fields: sys_id,number,short_description,description,state,priority,opened_by.user_name,assigned_to.user_name,sys_created_on,sys_updated_on,comments,work_notes
+    # ServiceNow ignores a name that the table lacks.
+    sysparm_fields: "sys_id,number,short_description,description,state,priority,opened_by.user_name,assigned_to.user_name,sys_created_on,sys_updated_on,comments,work_notes,\
+      caller_id.user_name,caller_id.email,caller_id.name,opened_for.user_name,opened_for.email,opened_for.name,\
+      requested_for.user_name,requested_for.email,requested_for.name,requested_by.user_name,requested_by.email,requested_by.name,\
+      resolved_by.user_name,resolved_by.email,resolved_by.name,closed_by.user_name,closed_by.email,closed_by.name,\
+      opened_by.email,opened_by.name,assigned_to.email,assigned_to.name,\
+      sys_created_by,sys_updated_by,watch_list,work_notes_list,additional_assignee_list"
     # Stored values have times in UTC. Only display values have the labels of choices, and the text of journals.
     sysparm_display_value: all
     sysparm_exclude_reference_link: true
@@ -64,6 +71,12 @@ response:
     work_notes: work_notes.display_value
     author: opened_by\.user_name
     assignee: assigned_to\.user_name
+    other_parties: [
+      caller_id\.user_name, caller_id\.email, caller_id\.name, opened_for\.user_name, opened_for\.email, opened_for\.name,
+      requested_for\.user_name, requested_for\.email, requested_for\.name, requested_by\.user_name, requested_by\.email, requested_by\.name,
+      resolved_by\.user_name, resolved_by\.email, resolved_by\.name, closed_by\.user_name, closed_by\.email, closed_by\.name,
+      opened_by\.email, opened_by\.name, assigned_to\.email, assigned_to\.name,
+      sys_created_by, sys_updated_by, watch_list.display_value, work_notes_list.display_value, additional_assignee_list.display_value]
     time: sys_created_on
     updated: sys_updated_on
 # A list has either all columns or those of sysparm_fields, and only the latter can name a user_name.
@@ -88,8 +101,8 @@ checks:
   scope:
     if: scope
     message: >-
-      ServiceNow ignores a condition of {scope} that names no column, so the source may have more records than its scope says;
-      compare the hit count with that of a list in ServiceNow
+      ServiceNow ignores a condition of {scope} that it cannot apply. Searches test its columns, but not its variables, related lists
+      and operators, so compare the hit count with that of a list in ServiceNow
   blanked_description:
     request:
       path: /api/now/table/{table}
@@ -97,8 +110,9 @@ checks:
     when: {path: 'result.#(description=="")'}
     message: access rules blank the description of records for this account, so searches miss their text
     is_fault: true
-participants: [author, assignee]
+participants: [author, assignee, other_parties]
 fields:
+  other_parties: {type: keyword}
   other_text: {type: text}
   comment_text: {type: text}
   work_notes: {type: text}

@@ -23,6 +23,7 @@ const FAILURE_LABELS = {
   query_reading: "How the query was read",
   withheld: "Content withheld",
   partly_served: "Partly covered",
+  no_addresses: "Names, no addresses",
   authentication_failed: "Login rejected",
 };
 

@@ -12,7 +12,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
-	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/htmltext"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
@@ -202,9 +201,7 @@ func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string
 	if member.fieldType == query.Text && isDocumentTree(found) {
 		return formatString(readDocumentTree(found))
 	}
-	if d.owner.isServiceNow() && hasCiphertext(found.Str) {
-		d.noteUnsearchable(extract.ReasonEncrypted.FormatPart(member.name))
-	}
+	d.noteCiphertext(member.name, found.Str)
 	isBlank := found.Type == gjson.String && found.Str == ""
 	switch {
 	case found.Type == gjson.Null, isBlank && (member.fieldType == query.Time || member.fieldType == query.Number):

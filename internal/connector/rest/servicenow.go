@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
@@ -22,9 +23,11 @@ var (
 
 func (o *options) isServiceNow() bool { return strings.EqualFold(o.Preset, "servicenow") }
 
-// hasCiphertext reports whether text has one of the noncharacters U+FDD0 to U+FDEF, with which ServiceNow frames an encrypted value.
-func hasCiphertext(text string) bool {
-	return strings.ContainsFunc(text, func(character rune) bool { return character >= 0xFDD0 && character <= 0xFDEF })
+// noteCiphertext lists the field called name if text has one of the noncharacters with which ServiceNow frames an encrypted value.
+func (d *rowDraft) noteCiphertext(name, text string) {
+	if d.owner.isServiceNow() && strings.ContainsFunc(text, func(character rune) bool { return character >= 0xFDD0 && character <= 0xFDEF }) {
+		d.noteUnsearchable(extract.ReasonEncrypted.FormatPart(name))
+	}
 }
 
 // listScopeColumns returns the sorted columns that the conditions of scope, an encoded query, name.

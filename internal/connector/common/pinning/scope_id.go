@@ -14,7 +14,7 @@ import (
 var defaultPortByScheme = map[string]string{"http": ":80", "https": ":443"}
 
 // derivedIDPattern matches a result of deriveAccountScopeID that has an account, and captures the hash of the address.
-var derivedIDPattern = regexp.MustCompile(`^([0-9a-f]{8})-[0-9a-f]{4}$`)
+var derivedIDPattern = regexp.MustCompile(`^([0-9a-f]{8})-u[0-9a-f]{4}$`)
 
 // GetScopeID returns the scope_id of a REST entry. Without one it returns a hash of the entry's address and of its constant
 // parameters and headers, and one of its account, so declaring that value keeps every position.
@@ -47,7 +47,7 @@ func deriveAccountScopeID(values []config.Value) string {
 	if account == "" {
 		return deriveScopeID(values)
 	}
-	return fmt.Sprintf("%s-%.2x", deriveScopeID(values), sha256.Sum256([]byte(strings.ToLower(account))))
+	return fmt.Sprintf("%s-u%.2x", deriveScopeID(values), sha256.Sum256([]byte(strings.ToLower(account))))
 }
 
 // HasCredentials reports whether a REST entry has credentials, or a parameter or header that may hold some.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -102,6 +101,7 @@ func (p *catchUpPass) readSources(ctx context.Context) error {
 		}
 	}
 	p.firstWalk = ledger.FirstWalk{Query: search.Query, Order: search.Order, Summary: p.state.Summary, InfoByName: map[string]api.SourceInfo{}}
+	p.firstWalk.RowCounts = p.ledger.rows.CountSeenRows()
 	for _, info := range list.Sources {
 		p.firstWalk.InfoByName[info.Name] = info
 	}
@@ -125,7 +125,7 @@ func (p *catchUpPass) readWalk(ctx context.Context, request api.SearchRequest) e
 			p.state.PageToken = batch.NextPageToken
 			p.recordSummary(batch)
 		} else {
-			p.state.SecondWalk.PageToken = cmp.Or(batch.NextPageToken, p.state.SecondWalk.PageToken)
+			p.state.SecondWalk.RecordBatch(batch.Rows, batch.NextPageToken)
 		}
 		if !p.yield(&CatchUpBatch{Rows: rows}, nil) {
 			return errStopped

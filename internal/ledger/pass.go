@@ -32,6 +32,19 @@ func (l *Ledger) ObserveInSecondWalk(row Identity) Status {
 	return l.ObserveInPass(row)
 }
 
+// CountSeenRows returns the number of rows that the present walk has seen in each source.
+func (l *Ledger) CountSeenRows() map[string]int64 {
+	rowCounts := map[string]int64{}
+	for name, rows := range l.tableBySource {
+		for _, each := range rows.iterateEntries() {
+			if each.flags&flagSeen != 0 {
+				rowCounts[name]++
+			}
+		}
+	}
+	return rowCounts
+}
+
 // PassResult describes the rows that a pass did not find under their ids.
 type PassResult struct {
 	// MissingRowCounts has an entry for each source with missing rows.

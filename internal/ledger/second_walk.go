@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -31,6 +32,31 @@ type SecondWalk struct {
 	// WalkedSources were read to their end, and CappedSources to the end of what their cursors reach.
 	WalkedSources []string `json:"walked_sources,omitempty"`
 	CappedSources []string `json:"capped_sources,omitempty"`
+	// RowCounts counts the rows that each source has given.
+	RowCounts map[string]int64 `json:"row_counts,omitempty"`
+	// IsReversed is true once the sources whose walk was short are read in the opposite order.
+	IsReversed bool `json:"reversed,omitempty"`
+}
+
+// RecordBatch follows each batch of the present group. rows includes those that the ledger has.
+func (w *SecondWalk) RecordBatch(rows []api.Row, nextPageToken string) {
+	if w.RowCounts == nil {
+		w.RowCounts = map[string]int64{}
+	}
+	for index := range rows {
+		w.RowCounts[rows[index].Source]++
+	}
+	w.PageToken = cmp.Or(nextPageToken, w.PageToken)
+}
+
+// reverseShortWalks selects the sources that have given fewer rows than in first, as at a result cap, which a source need not
+// report. Rows without a time may then lie at the end that the walk has not reached.
+func (w *SecondWalk) reverseShortWalks(first *FirstWalk) {
+	w.IsReversed, w.Sources = true, slices.DeleteFunc(slices.Clone(w.WalkedSources), func(name string) bool {
+		return w.RowCounts[name] >= first.RowCounts[name]
+	})
+	w.WalkedSources = slices.DeleteFunc(w.WalkedSources, func(name string) bool { return slices.Contains(w.Sources, name) })
+	w.Sources, w.CappedSources = append(w.Sources, w.CappedSources...), nil
 }
 
 // FirstWalk describes the finished first walk of a pass.
@@ -41,6 +67,8 @@ type FirstWalk struct {
 	Summary *api.ExportSummary
 	// InfoByName describes the sources that the caller may read.
 	InfoByName map[string]api.SourceInfo
+	// RowCounts is the result of CountSeenRows.
+	RowCounts map[string]int64
 }
 
 // listSecondWalkSources returns the sources that a pass reads again in SecondWalkOrder. These can sort. Either the first walk has
@@ -90,8 +118,8 @@ func (f *FirstWalk) listFieldSources(group []string) (names []string) {
 	return names
 }
 
-// Run continues w to its end, without dropSources. readGroup reads the stream of a request, and sets w.PageToken after each
-// batch that has a token. Run returns the error of an outage, after which it can be called again.
+// Run continues w to its end, without dropSources. readGroup reads the stream of a request, and calls RecordBatch after each
+// batch. Run returns the error of an outage, after which it can be called again.
 func (w *SecondWalk) Run(first *FirstWalk, dropSources []string, readGroup func(api.SearchRequest) error) error {
 	for len(w.Sources) > 0 {
 		request := w.buildRequest(first.Query, dropSources)
@@ -115,6 +143,8 @@ func (w *SecondWalk) Run(first *FirstWalk, dropSources []string, readGroup func(
 		w.Sources, w.PageToken = nil, ""
 		if last := len(w.PendingGroups) - 1; last >= 0 {
 			w.Sources, w.PendingGroups = w.PendingGroups[last], w.PendingGroups[:last]
+		} else if !w.IsReversed {
+			w.reverseShortWalks(first)
 		}
 	}
 	return nil
@@ -124,6 +154,9 @@ func (w *SecondWalk) buildRequest(query string, dropSources []string) api.Search
 	request := api.SearchRequest{PageToken: w.PageToken, AllowIncomplete: true}
 	if w.PageToken == "" {
 		request.Query, request.Sources, request.Order, request.ReadMode = query, w.Sources, SecondWalkOrder, api.ReadModeSequential
+		if w.IsReversed {
+			request.Order = api.OrderNewest
+		}
 	}
 	for _, name := range w.Sources {
 		if slices.Contains(dropSources, name) {

@@ -211,6 +211,7 @@ func (e *exporter) copySecondWalk(ctx context.Context) (err error) {
 		walk.WalkedSources, walk.Sources = uniteNames(walk.WalkedSources, walk.Sources), nil
 		return nil
 	}
+	first.RowCounts = e.ledger.CountSeenRows()
 	err = walk.Run(first, e.Request.DropSources, func(request api.SearchRequest) error { return e.copySecondWalkRows(ctx, request) })
 	walk.IsAtEnd = err == nil
 	return err
@@ -231,10 +232,10 @@ func (e *exporter) copySecondWalkRows(ctx context.Context, request api.SearchReq
 		if err != nil {
 			return err
 		}
+		e.state.Pass.SecondWalk.RecordBatch(batch.Rows, batch.NextPageToken) // A failed write saves no state.
 		if err := e.writeRows(batch); err != nil {
 			return err
 		}
-		e.state.Pass.SecondWalk.PageToken = cmp.Or(batch.NextPageToken, e.state.Pass.SecondWalk.PageToken)
 		if err := e.recordProgress(); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ Cause: the command and the Go client each took most errors for "this order is un
 Fix: both call `ledger.SecondWalk.Run`, and `FinishPass` alone decides: a source is checked only if each walk that it needs has ended. A refused group of sources is halved, or joined by dropped
 sources that have the missing fields. Selecting all sources of the search would not fit in a token. The scopes of the stream apply before the pass is decided.
 
-A source whose cursors stop at a result cap has no second access path, and stays checked. That is recognized by the text of its failure.
+A later test found that a second walk can stop at a result cap with no error, before the rows that a false `null_keys` hides. A walk that gives fewer rows than the first, or that fails with the text of a result cap,
+is therefore repeated in the opposite order, at the cost of one more walk to the cap. The source then stays checked: if it sorts such rows last in both orders, no request reaches them. A silent cap goes unnoticed if all other matches precede it.
 
-Tests: `TestSecondWalkReadsAnyNumberOfSourcesWithTheFieldsOfAllAcrossOutages`, `TestSourceWhoseSecondWalkDidNotEndIsUnchecked`, `TestCatchUpComparesByAScopeThatOnlyItsStreamStates`.
+Tests: `TestSecondWalkThatEndsAtAResultCapIsRepeatedInTheOppositeOrder`, `TestSecondWalkReadsAnyNumberOfSourcesWithTheFieldsOfAllAcrossOutages`, `TestSourceWhoseSecondWalkDidNotEndIsUnchecked`, `TestCatchUpComparesByAScopeThatOnlyItsStreamStates`.

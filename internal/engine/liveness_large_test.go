@@ -177,3 +177,26 @@ func fillRandomly(random *rand.Rand, created *testSource, timeCount int) {
 		created.setTimePushdown(pick(random, query.PushdownExact, query.PushdownExact, query.PushdownInexact))
 	}
 }
+
+// The bound of "a" is rounded down to a day, so it precedes every row of "b" on each page.
+func TestScanEndsAtItsLimitBesideARoundedBound(t *testing.T) {
+	t.Parallel()
+	for _, hasFrontier := range []bool{false, true} {
+		for _, pushdown := range []query.Pushdown{query.PushdownNone, query.PushdownExact} {
+			times := []time.Time{baseTime.AddDate(-5, 0, 0), baseTime.Add(2 * time.Hour)}
+			sparse := newCostlyScan("a", 2, func(index int) time.Time { return times[index] })
+			sparse.rows[0].isMatch = true
+			sparse.setTimePushdown(query.PushdownNone)
+			dense := newCostlyScan("b", 6000, func(index int) time.Time { return baseTime.Add(time.Duration(index) * time.Second) })
+			dense.setTimePushdown(pushdown)
+			sources := []*testSource{sparse, dense}
+			node, request := newTestEngine(t, sources), api.SearchRequest{Query: matchQuery, Order: api.OrderOldest}
+			if hasFrontier {
+				request = startWithFrontier(t, node, request)
+			}
+			rows, request := readPages(t, node, request, 3)
+			require.Len(t, rows, 1, "frontier: %t, pushdown: %v", hasFrontier, pushdown)
+			requireAllMatches(t, node, request, 10, sources, rows)
+		}
+	}
+}

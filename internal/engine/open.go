@@ -9,6 +9,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/suggest"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
@@ -350,6 +351,7 @@ func (w *openedWalk) authorize() error {
 		limits := w.sources[index].Policy.GetDeclaredLimits()
 		planned[index].SetLimits(limits.RequestsPerSecond, limits.MaxConcurrency)
 		planned[index].IsRemote = w.sources[index].capabilities.AppliesWholeFilter
+		planned[index].HasRanges = planned[index].Method.Class == iterator.ClassSeekable && w.sources[index].capabilities.AllowsRanges()
 		if planned[index].IsFiltered {
 			planned[index].MaxLimit = w.sources[index].capabilities.MaxLimit
 		}

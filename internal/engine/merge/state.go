@@ -44,6 +44,8 @@ type Source struct {
 	WaitsForSlot bool
 	// CanExpire is true if a stored cursor may have to be sought again.
 	CanExpire bool
+	// HasRanges is true if a frontier can replace the continuation of the source by a key.
+	HasRanges bool
 	// HasTightQuota is true if the source declares so few requests a second that they matter more than round trips.
 	HasTightQuota bool
 	// IsRemote is true if a gateway serves a whole demand in one round trip.

@@ -147,3 +147,24 @@ func TestSourceThatGainsNullKeysContinuesInParallelRanges(t *testing.T) {
 	rows = append(rows, requireRows(t, redeclare(t, node, 0, source.NullKeysFirst, false), request)...)
 	requireUnmarkedRowsOnce(t, rows, len(listed.rows))
 }
+
+func TestSearchForATimedRowReadsNoPageAhead(t *testing.T) {
+	runOnFakeClock(t, "page numbers", func(t *testing.T) {
+		listed, requestCount := newListSource(query.Field{Name: source.TimeField, Type: query.Time}), 0
+		capabilities := &listed.capabilities
+		capabilities.CursorType, capabilities.FixedPageSize, capabilities.MaxPageSize, capabilities.OrdersTiesByID = source.CursorPageNumber, true, 10, true
+		for id := range 1000 {
+			if listed.rows = append(listed.rows, formatTimedRow(id, id)); id >= 597 && id < 615 {
+				listed.rows[id] = fmt.Sprintf(`{"id":"%d"}`, id)
+			}
+		}
+		node := newListEngine(t, listed)
+		_, request := readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(595)}, 1)
+		time.Sleep(time.Minute)
+		listed.update(func() { listed.beforeRequest = func() { requestCount++ } })
+		request.PageSize = new(2)
+		require.Len(t, requirePage(t, node, request).Rows, 2)
+		time.Sleep(time.Minute)
+		listed.update(func() { require.LessOrEqual(t, requestCount, 8, "the rows without a time span three pages") })
+	})
+}

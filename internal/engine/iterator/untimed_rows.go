@@ -180,12 +180,14 @@ type timedRowSearch struct {
 	planned, sent *Read
 	// passedCount counts the rows without a time so far, up to about maxRowCount, and batchCount the batches.
 	passedCount, batchCount, maxRowCount int
-	isFinished, isFound                  bool
+	// window is the number of rows that one read asks for.
+	window              int
+	isFinished, isFound bool
 }
 
 // newTimedRowSearch returns nil if no iterator continues from start.
 func newTimedRowSearch(contract *Contract, start Start, maxRowCount int) *timedRowSearch {
-	created, copied := &timedRowSearch{maxRowCount: maxRowCount}, *contract
+	created, copied := &timedRowSearch{maxRowCount: maxRowCount, window: max(contract.Window, 1)}, *contract
 	copied.FallbackPolicy = nil
 	var err error
 	if start.Continuation.GetKind() == KindKeyset {
@@ -200,7 +202,9 @@ func newTimedRowSearch(contract *Contract, start Start, maxRowCount int) *timedR
 }
 
 func (s *timedRowSearch) planRead() *Read {
-	if first := s.iterator.PlanReads(Demand{MinRowCount: int64(s.maxRowCount)})[0]; first != s.planned {
+	// Only one read is sent at a time, so a greater demand would queue reads of later pages before the result.
+	demand := Demand{MinRowCount: int64(min(s.maxRowCount, s.passedCount+s.window))}
+	if first := s.iterator.PlanReads(demand)[0]; first != s.planned {
 		s.planned, s.sent = first, new(*first)
 		s.sent.OmitsMatches = true
 	}

@@ -1,16 +1,30 @@
 package engine
 
-import "github.com/fedsearch/fedsearch/internal/engine/plan"
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+)
 
 // A guard is a value by which a token notices that a source was reconfigured. A token of an earlier release lacks some,
 // and a full one omits some. Its rows may then be lost instead of refused, so the source is listed as unverified.
 
 // findUnguardedSources records the sources whose positions lack a guard in the token as it was opened.
 func (w *openedWalk) findUnguardedSources() {
-	for index, bound := range w.sources {
-		if bound != nil && w.token.State.Sources[index].HasRemainingRows() && w.lacksGuard(index, bound) {
-			w.unguardedIndexes = append(w.unguardedIndexes, index)
-		}
+	for index := range w.sources {
+		w.checkGuard(index)
+	}
+}
+
+// recheckGuard is checkGuard for a source whose position the request has replaced.
+func (w *openedWalk) recheckGuard(index int) {
+	w.unguardedIndexes = slices.DeleteFunc(w.unguardedIndexes, func(each int) bool { return each == index })
+	w.checkGuard(index)
+}
+
+func (w *openedWalk) checkGuard(index int) {
+	if bound := w.sources[index]; bound != nil && w.token.State.Sources[index].HasRemainingRows() && w.lacksGuard(index, bound) {
+		w.unguardedIndexes = append(w.unguardedIndexes, index)
 	}
 }
 
@@ -19,7 +33,7 @@ func (w *openedWalk) lacksGuard(index int, bound *boundSource) bool {
 	planned := &walkPlan.Sources[index]
 	lacksScope := planned.ScopeHash == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
 	lacksFormat := capabilities.ReportsStreamFormat && !capabilities.MayOmitStreamFormat &&
-		state.StreamFormat == 0 && state.RowCount > 0
+		state.StreamFormat == 0 && state.RowCount > 0 && (!state.IsRestarted || state.Continuation.Position != "")
 	return !planned.PinsSettings() || lacksScope || lacksFormat || walkPlan.UsesContract && walkPlan.LacksLaterSettings(index, capabilities) ||
 		walkPlan.FindMissingLimits(index, bound.Connector, capabilities.FileLimit) != plan.ContentLimits{}
 }

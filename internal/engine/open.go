@@ -251,6 +251,7 @@ func (w *openedWalk) resume(request *api.SearchRequest, acceptsCheckpoint bool) 
 			if err := w.restartSource(index); err != nil {
 				return false, err
 			}
+			w.recheckGuard(index)
 		}
 	}
 	for _, index := range dropped {

@@ -78,7 +78,10 @@ class App {
     this.#form.refreshSuggestions();
     this.#renderCount();
   });
-  #reviewSession = new ReviewSession(this.#pager, this.#logStore, { fetchSession }, () => this.#render());
+  /** @type {ReviewSession} */
+  #reviewSession = new ReviewSession(this.#pager, this.#logStore, { fetchSession: () => this.#loadSession() }, () =>
+    this.#render(),
+  );
   #checks = new CheckSession({ fetchPage, fetchExplanation, fetchSources, fetchSession }, () => this.#render());
   #ledgerMenu = new LedgerMenu(this.#reviewSession, this.#checks);
   #hints = new SearchHints("hints", (query) => this.#repeatSearch({ query }));
@@ -143,6 +146,9 @@ class App {
     getElement("search-again", HTMLElement).onclick = () => this.#repeatSearch();
     window.addEventListener("pagehide", () => (document.body.hidden = this.#session?.auth_mode === "oidc"));
     window.addEventListener("pageshow", () => document.body.hidden && void this.#revalidateSession());
+    window.addEventListener("focus", () => {
+      if (this.#session?.auth_mode === "oidc") void this.#loadSession().catch(getProblem);
+    });
     this.#signIn.restorePosition();
     this.#pager.restoreFromAddress();
     void this.#loadCatalog();
@@ -155,24 +161,42 @@ class App {
       this.#signIn.confirmSession();
       this.#catalogProblem = undefined;
       this.#sources = sources;
-      this.#session = session;
+      this.#setSession(session);
       this.#form.setSources(sources);
       void this.#people.load();
-      void loadLegacyUserIds(this.#logStore, session)
-        .then((legacyUserIds) => this.#tagStore.open(getOwnerId(session), legacyUserIds))
-        .then(() => (getElement("open-review", HTMLButtonElement).disabled = false));
       renderCatalog(sources, (query) => {
         this.#form.setText(query);
         this.#search();
       });
-      getElement("account", HTMLElement).hidden = session.auth_mode === "none";
-      getElement("user", HTMLElement).textContent = session.user ?? "";
     } catch (error) {
       this.#catalogProblem = getProblem(error);
       this.#signIn.handleProblem(this.#catalogProblem);
     }
     this.#openReview();
     this.#updateHighlighter();
+  }
+
+  /** Another user may have signed in through another tab. */
+  async #loadSession() {
+    const session = await fetchSession();
+    this.#setSession(session);
+    return session;
+  }
+
+  /** @param {Api.Session} session */
+  #setSession(session) {
+    const ownerId = getOwnerId(session);
+    const isSameOwner = this.#session && getOwnerId(this.#session) === ownerId;
+    this.#session = session;
+    if (isSameOwner) return;
+    getElement("account", HTMLElement).hidden = session.auth_mode === "none";
+    getElement("user", HTMLElement).textContent = session.user ?? "";
+    void loadLegacyUserIds(this.#logStore, session)
+      .then((legacyUserIds) => this.#tagStore.open(ownerId, legacyUserIds))
+      .then(() => (getElement("open-review", HTMLButtonElement).disabled = false));
+    if (!this.#reviewSession.review) return;
+    this.#reviewSession.closeReview();
+    this.#openReview();
   }
 
   /** Shows a page from the back/forward cache only to the user who left it, who may have signed out since. */
@@ -344,7 +368,7 @@ class App {
       .groupRows(rows, rowOffset, (row) => session.isDroppedRow(row))
       .map((group) => ({
         ...group,
-        isDisplaced: group.rows.some((row) => this.#pager.isDisplacedRow(row)),
+        isDisplaced: group.rows.some((row) => this.#pager.isDisplacedRow(row) || session.hasRepeatedId(row)),
         isNew: group.rows.some((row) => newRows.includes(row)),
       }));
   }

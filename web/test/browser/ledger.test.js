@@ -324,18 +324,46 @@ for (const name of ["paged", "bookmarked"]) {
   });
 }
 
-test("a row whose edit has moved it ahead is left out, unless it is asked for or the search is run again", async (context) => {
+test("a row whose edit has moved it ahead is shown again with a mark, and without one if the search is run again", async (context) => {
   const user = await openPage(context);
   const request = /** @type {Api.SearchRequest} */ ({ query: "*", sources: ["edited"], order: "oldest" });
   await readPages(user, request, 1);
   await demo.applyChange("edited", "edit", "--offset", "3", "--count", "2");
   const { rows } = await demo.fetchRows(request, Infinity);
   await user.movePages(2);
-  await user.assertRows("Rows 101 to 122 of 122", rows.slice(98, 118));
-  await user.clickButton("Show those of this page");
   await user.assertRows("Rows 101 to 122 of 122", rows.slice(98));
+  const markedTitles = user.rows.filter({ hasText: "May repeat" }).locator(".row-title");
+  assert.deepEqual(
+    await markedTitles.allTextContents(),
+    rows.slice(118).map(({ fields }) => fields.subject),
+  );
   await user.search("*");
   await user.waitUntilRecorded();
   await user.movePages(2);
   await user.assertRows("Rows 101 to 120 of 120", rows.slice(100));
+  assert.equal(await markedTitles.count(), 0);
+});
+
+test("an unmarked repeat of an unchanged row is left out, unless it is asked for", async (context) => {
+  const user = await openPage(context);
+  const { rows } = await demo.fetchRows({ query: "*", sources: ["stable"] }, Infinity);
+  await routeRows(user, (pageRows) => pageRows.map((row) => (row.id === rows[99].id ? rows[3] : row)));
+  await readPages(user, { sources: ["stable"] }, 1);
+  await user.movePages(1);
+  await user.assertRows("Rows 51 to 100", rows.slice(50, 99));
+  await user.clickButton("Show those of this page");
+  await user.assertRows("Rows 51 to 100", [...rows.slice(50, 99), rows[3]]);
+});
+
+test("a row that repeats an id with other fields is shown, marked and opened as itself", async (context) => {
+  const user = await openPage(context);
+  await routeRows(user, (rows) => rows.map((row) => ({ ...row, id: "1" })));
+  const rows = await readPages(user, { sources: ["stable"] }, 1);
+  await user.movePages(1);
+  await user.assertRows("Rows 51 to 100", rows.slice(50, 100));
+  assert.equal(await user.page.getByText("May repeat", { exact: true }).count(), 50);
+  await user.rows.nth(1).click();
+  assert.equal(await user.detail.getByRole("heading").textContent(), rows[51].fields.subject);
+  await user.pressKeys("j");
+  assert.equal(await user.detail.getByRole("heading").textContent(), rows[52].fields.subject);
 });

@@ -149,3 +149,37 @@ test("the second walk runs although only a source outside it has a field of the 
   await user.clickButton("Check for new rows");
   await user.waitForText(/^The search has 1 row that this review had not shown\. No row is gone\./);
 });
+
+for (const trigger of ["a search", "the focus"]) {
+  test(`after ${trigger}, a tab has the tags and the ledger of the user who has signed in through another`, async (context) => {
+    const user = await openPage(context);
+    let userId = "dana";
+    await user.page.route("**/v1/session", (route) =>
+      route.fulfill({ json: { auth_mode: "oidc", user_id: userId, user: userId } }),
+    );
+    await user.page.reload();
+    await user.submitRequest({ sources: ["mail"] });
+    await user.waitUntilRecorded();
+    await user.movePages(1);
+    await user.rows.first().click();
+    await user.clickButton("hot");
+    await user.waitUntilRecorded();
+
+    /** @param {string} nextUserId */
+    const switchUser = async (nextUserId) => {
+      userId = nextUserId;
+      if (trigger === "the focus") await user.page.evaluate(() => window.dispatchEvent(new Event("focus")));
+      else await user.search("*");
+      await user.page.locator("#user", { hasText: userId }).waitFor();
+      await user.waitUntilRecorded();
+      await user.clickButton("Tagged rows");
+    };
+    await switchUser("lee");
+    await user.waitForText("Tags or notes on 0 rows.");
+    await user.clickButton("Ledger");
+    await user.waitForText(`This review has shown ${trigger === "the focus" ? 20 : 50} rows.`);
+    await user.pressKeys("Escape");
+    await switchUser("dana");
+    await user.waitForText("hot: 1 row");
+  });
+}

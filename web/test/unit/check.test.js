@@ -114,3 +114,10 @@ test("a harmless change of a query keeps its ledger, and another query has its o
   for (const query of ['person:dana (fee or "big deal")', 'person:dana (fee OR "big AND deal")', "person:dana"])
     assert.notEqual(getLogName(query), expected, query);
 });
+
+test("expressions that differ in the letter case of an escape have separate ledgers", () => {
+  const [digits, others] = ['regex("\\d{9}")', 'regex("\\D{9}")'].map(
+    (query) => new Review(new FakeLogStore(), "dana", query).logName,
+  );
+  assert.notEqual(digits, others);
+});

@@ -217,3 +217,32 @@ test("random edits, reloads and exchanges keep exactly the latest edits, flag th
     for (const store of stores) assert.equal(await saveFile(store), converged, `seed ${seed}`);
   }
 });
+
+test("a note and a member that were added by hand to a file of 62fbb870 are kept in either order of loading", async () => {
+  const line = { ...ROW, tags: ["hot"], revisions: ["a", "b"] };
+  const edited = { ...line, note: "call Dana", by: "lee" };
+  for (const lines of [
+    [line, edited],
+    [edited, line],
+  ]) {
+    const store = await openTab();
+    for (const each of lines) await loadFile(store, JSON.stringify(each));
+    const { tags, note, by } = JSON.parse(await saveFile(store));
+    assert.deepEqual([tags, note, by, store.listCombinedNotes()], [["hot"], "call Dana", "lee", []]);
+    await loadFile(store, JSON.stringify({ ...line, note: "", revisions: ["a", "b", "c"] }));
+    assert.equal(store.getEntry(ROW).note, "");
+  }
+});
+
+test("a read of one user's log that is under way does not reach the review of the next user", async () => {
+  const logStore = new FakeLogStore();
+  const [store, otherTab] = [await openTab(logStore), await openTab(logStore)];
+  otherTab.setTag(ROW, "hot", true);
+  const { read } = logStore;
+  logStore.read = async (name, afterId) => {
+    if (name.endsWith("user")) await waitUntilIdle();
+    return read(name, afterId);
+  };
+  await Promise.all([store.synchronize(), store.open("lee")]);
+  assert.deepEqual(store.listEntries(), []);
+});

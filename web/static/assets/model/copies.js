@@ -44,7 +44,7 @@ function getCopyKey(row) {
  * @property {Api.Row[]} rows
  * @property {number} [earlierRowNumber] The 1-based number of a copy on an earlier screen.
  * @property {boolean} [isNew] The review had not shown one of rows.
- * @property {boolean} [isDisplaced] An earlier screen had one of rows before it changed.
+ * @property {boolean} [isDisplaced] An earlier screen had one of rows before it changed, or another row with its id.
  */
 
 /** Groups the copies of one message, and remembers on which row of a walk each message first appeared. */

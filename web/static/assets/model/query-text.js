@@ -33,6 +33,14 @@ export function removeQuotedText(text) {
 }
 
 /**
+ * The letter case of an escape changes the meaning of a regular expression.
+ * @param {string} text
+ */
+function lowerUnescapedText(text) {
+  return text.replace(/(\\+[^\\])|[^\\]+/g, (match, escape) => escape ?? match.toLowerCase());
+}
+
+/**
  * Returns a text that is equal for queries which differ only in letter case, in spaces, in an explicit AND, or in the
  * identifiers of their people.
  * @param {string} query
@@ -41,7 +49,7 @@ export function normalizeQuery(query) {
   const tokens = query.replace(DEFINITIONS, "").normalize().match(QUERY_TOKEN) ?? [];
   return tokens
     .filter((token) => token !== "AND")
-    .map((token) => (/^(?:OR|NOT)$/.test(token) ? token : token.toLowerCase().replace(/\s+/g, " ")))
+    .map((token) => (/^(?:OR|NOT)$/.test(token) ? token : lowerUnescapedText(token).replace(/\s+/g, " ")))
     .join(" ");
 }
 

@@ -65,7 +65,9 @@ function computeDigest(value) {
  */
 function readRegister(value, { stored, revisions, isUnset, isValid }) {
   if (!stored) {
-    const clock = joinClocks(Object.fromEntries(revisions.map((revision) => [revision, 1])));
+    // A copy of the line that was edited by hand has the same last revision, so an unset value must not replace that one.
+    const replaced = revisions.slice(0, -1);
+    const clock = joinClocks(Object.fromEntries(replaced.map((revision) => [revision, 1])));
     if (isUnset) return { clock, versions: [] };
     return buildRegister(clock, { writer: revisions.at(-1) ?? computeDigest(value), counter: 1 }, value);
   }

@@ -95,10 +95,17 @@ export class TagStore {
    * @param {string} ownerId
    * @param {string[]} legacyUserIds
    */
-  async open(ownerId, legacyUserIds = []) {
-    const logName = `review:${ownerId}`;
-    if (logName === this.#logName) return;
+  open(ownerId, legacyUserIds = []) {
     const legacyLogNames = legacyUserIds.map((id) => LEGACY_TAG_LOG_PREFIX + id);
+    return (this.#queue = this.#queue.then(() => this.#openLog(`review:${ownerId}`, legacyLogNames)));
+  }
+
+  /**
+   * @param {string} logName
+   * @param {string[]} legacyLogNames
+   */
+  async #openLog(logName, legacyLogNames) {
+    if (logName === this.#logName) return;
     const [records, ...legacyLogs] = await Promise.all(
       [logName, ...legacyLogNames].map((name) => this.#store.read(name, 0)),
     );

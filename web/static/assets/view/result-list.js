@@ -14,7 +14,12 @@ import { createBadge, listBadges } from "./row-badges.js";
  */
 function isSameGroup(left, right) {
   const hasSameRows = left.rows[0] === right.rows[0] && left.rows.length === right.rows.length;
-  return hasSameRows && left.isNew === right.isNew && left.earlierRowNumber === right.earlierRowNumber;
+  return (
+    hasSameRows &&
+    left.isNew === right.isNew &&
+    left.isDisplaced === right.isDisplaced &&
+    left.earlierRowNumber === right.earlierRowNumber
+  );
 }
 
 /** The rows of the current screen, the selection among them and its detail pane. */
@@ -27,6 +32,8 @@ export class ResultList {
   #groups = [];
   #highlighter = new Highlighter([], []);
   #selectedIndex = -1;
+  /** @type {Api.Row | undefined} The row that the user has opened last. */
+  #requestedRow;
   #onOpen;
   #tagStore;
 
@@ -69,9 +76,11 @@ export class ResultList {
       // In a low window the whole page scrolls.
       window.scrollTo(0, 0);
     }
-    this.#renderDetail(
-      openRow ? groups.flatMap((group) => group.rows).find((row) => computeRowKey(row) === openRow) : undefined,
-    );
+    // Rows that share an id share their key.
+    const openRows = openRow
+      ? groups.flatMap((group) => group.rows).filter((row) => computeRowKey(row) === openRow)
+      : [];
+    this.#renderDetail(openRows.find((row) => row === this.#requestedRow) ?? openRows[0]);
   }
 
   /** @param {number} step The number of rows to move down. The selection stops at either end. */
@@ -84,7 +93,8 @@ export class ResultList {
 
   openDetail(index = Math.max(0, this.#selectedIndex)) {
     if (!this.#groups[index]) return;
-    this.#onOpen(computeRowKey(this.#groups[index].rows[0]));
+    this.#requestedRow = this.#groups[index].rows[0];
+    this.#onOpen(computeRowKey(this.#requestedRow));
     this.#detailPane.focus();
   }
 

@@ -164,12 +164,21 @@ export class Ledger {
    * @param {Identity} identity A row for which addRow has returned false.
    */
   addVersion(identity) {
-    const { source, entry } = identity;
-    const isEqual = (/** @type {Uint32Array} */ stored) =>
-      stored[HEADER_WORD] === entry[HEADER_WORD] && stored[CONTENT_WORD] === entry[CONTENT_WORD];
-    if (isMail(identity) || this.#findEntries(identity).some(isEqual)) return false;
-    this.#table.appendEntry(this.#getSource(source).index, entry);
+    if (this.hasVersion(identity)) return false;
+    this.#table.appendEntry(this.#getSource(identity.source).index, identity.entry);
     return true;
+  }
+
+  /**
+   * Reports whether the ledger has a row with the same fields too. A mail never changes.
+   * @param {Identity} identity A row that the ledger has.
+   */
+  hasVersion(identity) {
+    const isEqual = (/** @type {Uint32Array} */ stored) =>
+      listEntries(identity).some(
+        (entry) => stored[HEADER_WORD] === entry[HEADER_WORD] && stored[CONTENT_WORD] === entry[CONTENT_WORD],
+      );
+    return isMail(identity) || this.#findEntries(identity).some(isEqual);
   }
 
   /** @param {number} flags */

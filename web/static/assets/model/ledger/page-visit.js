@@ -1,7 +1,8 @@
 import { FLAG_FIRST_SHOWN_MARKED, FLAG_SEEN_IN_WALK } from "./identity.js";
 
 /**
- * @typedef {"known" | "unknown" | "dropped"} RowStatus What the ledger said of a row before this visit recorded it.
+ * @typedef {"known" | "unknown" | "dropped" | "changed"} RowStatus What the ledger said of a row before this visit
+ *   recorded it. changed: it repeats an id with other fields, so it is an edit or another record.
  *
  * @typedef {object} VisitContext
  * @property {boolean} isFirstVisit True if Next or a restart has led to rows that this walk had not reached.
@@ -14,16 +15,25 @@ export function formatVisitKey({ source, id, fields, may_repeat }) {
   return JSON.stringify([source, id, fields.uid_validity, may_repeat === true]);
 }
 
+/** @param {Api.Row} row */
+function formatVersionKey(row) {
+  return formatVisitKey(row) + JSON.stringify(row.fields);
+}
+
 /** One stay on a screen. It decides once for each row whether to show it, and records those that it shows. */
 export class PageVisit {
   /** @type {Map<string, RowStatus>} A revalidation replaces the row objects, and must not change a decision. */
   #statuses = new Map();
+  /** @type {Set<string>} Another row with the id of a dropped one may follow on the screen. */
+  #droppedVersions = new Set();
   #hasRevealedRepeats = false;
 
   /** @param {Api.Row} row */
   getStatus(row) {
     const status = this.#statuses.get(formatVisitKey(row));
-    return status === "dropped" && this.#hasRevealedRepeats ? "known" : status;
+    if (status !== "dropped") return status;
+    if (!this.#droppedVersions.has(formatVersionKey(row))) return "changed";
+    return this.#hasRevealedRepeats ? "known" : status;
   }
 
   revealRepeats() {
@@ -45,6 +55,7 @@ export class PageVisit {
         const status = decideStatus(row, review.ledger.getFlags(identity), context);
         this.#statuses.set(formatVisitKey(row), status);
         if (status !== "dropped") shownRows.push({ ...identity, row });
+        else if (review.ledger.hasVersion(identity)) this.#droppedVersions.add(formatVersionKey(row));
       }
       review.recordRows(shownRows);
     }

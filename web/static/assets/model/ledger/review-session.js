@@ -73,6 +73,13 @@ export class ReviewSession {
     this.#onChange();
   }
 
+  /** Leaves the review of a user who is no longer signed in. */
+  closeReview() {
+    [this.review, this.#visit] = [undefined, new PageVisit()];
+    this.#newRowKeys.clear();
+    this.#onChange();
+  }
+
   /** Follows the pager to its walk and its screen. */
   followPager() {
     const { walkId, visitId, screen } = this.#pager;
@@ -110,6 +117,11 @@ export class ReviewSession {
   /** @param {Api.Row} row A row of the current screen. */
   isDroppedRow(row) {
     return this.#visit.getStatus(row) === "dropped";
+  }
+
+  /** @param {Api.Row} row A row of the current screen. */
+  hasRepeatedId(row) {
+    return this.#visit.getStatus(row) === "changed";
   }
 
   countDroppedRows() {

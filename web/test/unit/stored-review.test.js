@@ -9,6 +9,7 @@ import { Review } from "../../static/assets/model/ledger/review.js";
 import { parseReviewFile } from "../../static/assets/model/review-file.js";
 import { getOwnerId, loadLegacyUserIds } from "../../static/assets/model/storage-owner.js";
 import { TagStore } from "../../static/assets/model/tag-store.js";
+import { expectKnownBug } from "../known-bug.js";
 import { FakeLogStore } from "./fakes.js";
 
 /** @param {string} name */
@@ -120,4 +121,21 @@ test("a ledger file of 62fbb870 loads whole, and so does the file that is saved 
   const other = await openReview(new FakeLogStore(), MOVED_SESSION);
   await other.loadFile(new File([await review.formatFile()], "b.json"));
   for (const each of [review, other]) assert.deepEqual(runPass(each, ROWS), [0, 0, 0]);
+});
+
+test("a stored ledger of 62fbb870 is found first under another spelling of its query", async () => {
+  const review = await openReview(loadStoredLogs(), SESSION, "zebra fee");
+  await expectKnownBug("the ledger is empty", async (message) =>
+    assert.ok(review.countRows() === ROWS.length, message),
+  );
+});
+
+test("a row that both a ledger of 62fbb870 and a later one have counts once", async () => {
+  const review = await openReview(new FakeLogStore(), SESSION);
+  review.recordRows([{ ...review.ledger.identifyRow(ROWS[0]), row: ROWS[0] }]);
+  await review.loadFile(new File([readSample("ledger.json.txt")], "a.json"));
+  assert.deepEqual(runPass(review, ROWS), [0, 0, 0]);
+  await expectKnownBug("the row counts twice", async (message) =>
+    assert.ok(review.countRows() === ROWS.length, message),
+  );
 });

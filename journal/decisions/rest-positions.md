@@ -38,6 +38,15 @@ run after any change, and refuses one that differs between requests. That is how
 | Ids in the connector's cursor | Rejected on paper: a third copy of the comparison, and of the test of a false declaration. |
 | **The engine if the entry has `orders_ties_by_id` and pushes `time`** | Chosen. The connector then only passes an offset through (`RangeCursors`). The method's cursor type tells such a search from a stored one. |
 
+That choice costs requests. These are those of a walk over 1,000 rows at rest, at `page_size` 50 and 200, with `max_page_size: 100` and `paging.has_more`.
+
+| Rows in a run of ties | The connector's cursors | The engine |
+| --- | --- | --- |
+| 1 or 8 | 20 and 15 | 20 and 20 |
+| 300 | 24 and 16 | 27 and 26 |
+
+An API that lowers each limit to 30, and ends only with an empty reply, takes 1.5 to 2.6 times the requests.
+
 Sources without the declaration, partitions, stored tokens and gateway entries of 0.7.0 keep the connector's cursors. Those now count their consumed ties, in
 bits that an offset never reached and that the successors' hashes gave up (20 bits each instead of 31).
 

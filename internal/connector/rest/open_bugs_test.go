@@ -10,6 +10,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
@@ -54,5 +55,12 @@ func TestHiddenResultCapBeforeAnEmptyLastReplyIsRefused(t *testing.T) {
 	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) {
 		_, err := walkRows(t, openRankedAPI(t, 170, 100, true, new(atomic.Int64)), source.PageRequest{Order: source.OrderOldest})
 		require.ErrorContains(t, err, "result cap")
+	})
+}
+
+func TestDisabledGiteaTrackerIsListedAsUnsearchable(t *testing.T) {
+	knownbug.Run(t, "Should NOT be empty", func(t *testing.T) {
+		opened := openConnector(t, startDisabledTracker(t, 0).url, presetEntries["gitea"])
+		require.NotEmpty(t, conformance.SearchIDs(t, opened, "unsearchable:true"))
 	})
 }

@@ -79,6 +79,9 @@ func (c *connector) confirmMissingRecord(ctx context.Context, err error) error {
 // findItem returns the row with this id. A list with the condition {id.eq} is preferred to record.path, because it
 // keeps the restrictions of the source, such as its project.
 func (c *connector) findItem(ctx context.Context, id string) (gjson.Result, error) {
+	if err := c.checkScopeColumns(ctx); err != nil {
+		return gjson.Result{}, err
+	}
 	var items []gjson.Result
 	predicate := query.Predicate{Field: source.IDField, Type: query.Keyword, Operator: query.OpEqual, Value: id}
 	switch {

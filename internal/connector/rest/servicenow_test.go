@@ -114,6 +114,8 @@ func TestServiceNowScopeWithAnUnknownColumnIsRefused(t *testing.T) {
 			conformance.RequireFailure(t, openScope(scope), source.PageRequest{}, api.SourceInvalidResponse, `"activ"`)
 			_, err := openScope(scope).(source.Counter).CountRows(t.Context(), source.PageRequest{}.Filter)
 			require.ErrorContains(t, err, `"activ"`)
+			_, err = openScope(scope).(recordConnector).OpenContent(t.Context(), "b")
+			require.ErrorContains(t, err, `"activ"`)
 		}
 		opened := openScope("active=true^descriptionISEMPTY")
 		checkQueries(t, opened, map[string]string{"*": "a"})

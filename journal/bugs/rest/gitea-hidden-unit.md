@@ -9,5 +9,8 @@
 - **Cost:** Up to two requests for each kind that a reply lacks. An entry that is meant to read one kind needs `request.query.type`.
 - **Still open:** A disabled unit with only closed rows looks like one that was never used, since deletions also leave gaps in the numbers. A token
   without `read:repository` gets no description of the repository. Refusing those would refuse every repository that uses one kind.
-- **Test:** `TestGiteaListWithAHiddenUnitIsRefused`, `TestOpenIssuesOfADisabledGiteaTrackerAreNotOmitted`, and the expected failure
-  `TestClosedIssuesOfADisabledGiteaTrackerAreNotOmitted`.
+- **Test:** `TestGiteaListWithAHiddenUnitIsRefused`, `TestOpenIssuesOfADisabledGiteaTrackerAreNotOmitted`, `TestClosedIssuesOfADisabledGiteaTrackerAreNotOmitted`,
+  and the expected failure `TestDisabledGiteaTrackerIsListedAsUnsearchable`.
+
+A withheld row for the hidden unit was tried and undone. In every search it would make the exports of each repository without pull requests incomplete. In a search for
+`unsearchable:true` alone it was refused, since it has no time and the preset's order declares that every row has one. Weakening that declaration changes how every Gitea search is read.

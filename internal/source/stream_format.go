@@ -1,8 +1,6 @@
 package source
 
 import (
-	"strings"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -36,19 +34,4 @@ func (r *PageRequest) ReportStreamFormat(actual StreamFormat) error {
 		*r.ReplyStreamFormat = actual
 	}
 	return r.StreamFormat.CheckReply(actual)
-}
-
-// Capabilities.GatewaySettings is a URL query with a hash for each field that has settings.
-const (
-	// GatewayStreamKey is the key of the hash that applies to every filter. No field has this name.
-	GatewayStreamKey = "*"
-	// GatewayFormatSuffix ends the settings of a source whose keys depend on its StreamFormat too.
-	GatewayFormatSuffix = "&%2Aformat"
-)
-
-// KeyNeedsStreamFormat reports whether a position that is only a key still depends on the StreamFormat. The order of ids does not
-// concern it, and GatewaySettings stands for the format of a gateway.
-func (c *Capabilities) KeyNeedsStreamFormat() bool {
-	return c.MayOmitStreamFormat || c.ReportsStreamFormat && c.AppliesWholeFilter &&
-		(c.GatewaySettings == "" || strings.HasSuffix(c.GatewaySettings, GatewayFormatSuffix))
 }

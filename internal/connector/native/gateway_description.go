@@ -181,6 +181,8 @@ func (c *gatewayConnector) Diagnose(ctx context.Context, _ []source.Connector) [
 	}
 	if c.description.Settings == "" {
 		current = editDescription(current, func(d *GatewayDescription) { d.Settings = "" })
+	} else if !source.GatewayHashes(c.description.Settings).IsComplete() {
+		current = editDescription(current, func(d *GatewayDescription) { d.Settings = string(source.GatewayHashes(d.Settings).GetEarlierPart()) })
 	}
 	if c.description.NullKeys == "" && !c.description.IsUnverified {
 		current = removeContract(current)

@@ -1,13 +1,6 @@
 package plan
 
-import (
-	"net/url"
-
-	"github.com/zeebo/xxh3"
-
-	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/source"
-)
+import "github.com/fedsearch/fedsearch/internal/source"
 
 // A source behind a gateway has no source.StreamFormat until the walk has read it. Until then its entry stands for the gateway's file: the
 // upper bits of Source.FormatHash cover source.Capabilities.GatewaySettings, and the gateway compares those with its own.
@@ -15,24 +8,21 @@ import (
 // gatewayHashShift is the number of bits of Source.FormatHash that do not depend on the gateway's settings.
 const gatewayHashShift = FormatHashWidth / 2
 
-// hashGatewaySettings returns the part of planned.FormatHash for gatewaySettings. entryHashes are those of the node's entry.
-func (p *Plan) hashGatewaySettings(planned *Source, gatewaySettings string, entryHashes *source.SettingHashes) uint64 {
-	if gatewaySettings == "" || p.RuleRevision == source.RuleRevisionFormat6 {
+// hashGatewaySettings returns the part of planned.FormatHash for gatewaySettings. An entry of release 0.7.0 or earlier adds none.
+func (p *Plan) hashGatewaySettings(planned *Source, gatewaySettings string) uint64 {
+	hashes := source.GatewayHashes(gatewaySettings)
+	if !hashes.IsComplete() || p.RuleRevision == source.RuleRevisionFormat6 {
 		return 0
 	}
-	hashByName, _ := url.ParseQuery(gatewaySettings) // The gateway refuses a malformed value.
-	hash := xxh3.HashString(hashByName.Get(source.GatewayStreamKey))
-	for _, field := range planned.Schema {
-		if field.Traits&query.TraitAlias != 0 && entryHashes.HashField(field.Name, false) != 0 { // Its target may be any field.
-			return xxh3.HashString(gatewaySettings) << gatewayHashShift
-		}
-		hash = xxh3.HashStringSeed(hashByName.Get(field.Name), hash)
+	names := make([]string, len(planned.Schema))
+	for index, field := range planned.Schema {
+		names[index] = field.Name
 	}
-	return hash << gatewayHashShift
+	return hashes.HashStream(planned.Method.Order, planned.Method.Ordering, names) << gatewayHashShift
 }
 
 // differsOnlyInGatewaySettings reports whether planned, whose FormatHash is not that of capabilities, is valid all the same. Either its
-// stream format covers the gateway's settings, or the walk began under an entry without them.
+// stream format covers the gateway's settings, or one of the two entries lacks them.
 func (p *Plan) differsOnlyInGatewaySettings(planned *Source, capabilities *source.Capabilities) bool {
 	if !capabilities.AppliesWholeFilter || p.RuleRevision == source.RuleRevisionFormat6 {
 		return false
@@ -40,14 +30,15 @@ func (p *Plan) differsOnlyInGatewaySettings(planned *Source, capabilities *sourc
 	bare := *capabilities
 	bare.GatewaySettings = ""
 	difference := p.hashFormat(planned, &bare) ^ planned.FormatHash
-	return difference == 0 || !planned.IsUnread && difference&(1<<gatewayHashShift-1) == 0
+	isCompared := planned.IsUnread && source.GatewayHashes(capabilities.GatewaySettings).IsComplete()
+	return difference == 0 || !isCompared && difference&(1<<gatewayHashShift-1) == 0
 }
 
 // selectGatewaySettings returns the settings that the gateway must have for planned, or "" if its stream format is enough.
 func (p *Plan) selectGatewaySettings(planned *Source, capabilities *source.Capabilities) string {
 	isPinned := planned.IsUnread && p.RuleRevision != source.RuleRevisionFormat6 && planned.GatewaySettings == "" &&
 		(planned.IsCurrent || p.hashFormat(planned, capabilities) == planned.FormatHash)
-	if isPinned && p.HasProgress {
+	if isPinned && p.HasProgress && source.GatewayHashes(capabilities.GatewaySettings).IsComplete() {
 		return capabilities.GatewaySettings
 	}
 	return planned.GatewaySettings

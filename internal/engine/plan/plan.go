@@ -202,7 +202,7 @@ func (p *Plan) addSettingHashes(hash uint64, planned *Source, hashes *source.Set
 			hash += hashes.HashField(field.Name, field.Pushdown != query.PushdownNone && planned.Method.CursorType != source.CursorKeyset)
 		}
 	}
-	return uint32(hash+p.hashGatewaySettings(planned, gatewaySettings, hashes)) & (1<<width - 1)
+	return uint32(hash+p.hashGatewaySettings(planned, gatewaySettings)) & (1<<width - 1)
 }
 
 // requiresText reports whether every row that passes filter contains one of its words.

@@ -99,7 +99,7 @@ func (u *upstream) describe() native.GatewayDescribeReply {
 		MaySortNullsLast: capabilities.MaySortNullsLast, HasContent: capabilities.HasContent,
 		MaxFileMemoryBytes: capabilities.MaxFileMemoryBytes, FileLimit: capabilities.FileLimit,
 	}
-	description.ClosedFields, description.Settings = capabilities.ClosedFields, u.formatSettings()
+	description.ClosedFields, description.Settings = capabilities.ClosedFields, string(u.settings[0])
 	description.NullKeys, description.IsUnverified = capabilities.NullKeys, capabilities.IsUnverified
 	_, description.HasRecords = source.GetRecordReader(u.connector)
 	if describer, canDescribe := source.As[source.ScopeDescriber](u.connector); canDescribe {

@@ -72,6 +72,7 @@ func (g *Gateway) openUpstream(
 	}
 	opened.capabilities, opened.metrics = connector.Capabilities(), g.metrics.bindSource(entry.Name)
 	opened.plainTextFields = listPlainTextFields(entry, connector)
+	opened.settings = opened.listSettings()
 	opened.policy = scheduler.New(entry, environment, g.policyMetrics)
 	opened.policy.AdoptConnectionLimit(connector)
 	opened.pageLoad.SourceName, opened.bulkLoad.SourceName = entry.Name, entry.Name

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http/httptest"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -49,8 +48,8 @@ func TestStoredTokenThatLacksASettingContinuesAsUnverified(t *testing.T) {
 		"markup at gateway":         {mail, entrySettings{"fields.text.markup": false}, "body:kickback", "subject:kickback", true},
 	} {
 		entry := test.entry.formatYAML(t)
-		if test.hasGateway { // The plan of such a walk does not cover these.
-			entry = regexp.MustCompile(`(?m)^ +settings: .*\n`).ReplaceAllString(startGateway(t, "source_timeout: 1m", entry).entry, "")
+		if test.hasGateway {
+			entry = convertToEarlierEntry(startGateway(t, "source_timeout: 1m", entry).entry)
 		}
 		original := newEngine(t, entry)
 		changed := newRoutedEngine(t, test.entry.merge(test.changed).formatYAML(t), test.hasGateway)

@@ -331,8 +331,7 @@ func TestChangeIsNoticedBeforeASourceIsRead(t *testing.T) {
 				for state, entry := range change.afterByName {
 					node := newEngine(t, before.direct, entry)
 					rows, _, err := readRemainingRows(t, node, resumed)
-					// An outer gateway has one hash for all settings of the inner one.
-					if test.isRefused || route == "nested" && state != "stale" {
+					if test.isRefused {
 						require.True(t, isReconfigured(err), "%s, %s: %v", route, state, err)
 					} else {
 						require.NoError(t, err, "%s, %s", route, state)

@@ -30,10 +30,12 @@ type upstream struct {
 	capabilities source.Capabilities
 	// plainTextFields lists the fields with `markup: false`, and their aliases.
 	plainTextFields []string
-	policy          *scheduler.Policy
-	metrics         *sourceMetrics
-	watcher         *health.Watcher
-	poller          *health.Poller
+	// settings is the result of listSettings.
+	settings []source.GatewayHashes
+	policy   *scheduler.Policy
+	metrics  *sourceMetrics
+	watcher  *health.Watcher
+	poller   *health.Poller
 	// pageLoad is that of the streams of scheduler.ClassPage, and bulkLoad that of the others.
 	pageLoad, bulkLoad admission.SourceLoad
 	// meanStreamBytes is a moving average of the memory that a stream of scheduler.ClassPage holds.

@@ -6,6 +6,8 @@ package pinning
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -46,14 +48,10 @@ func Wrap(settings *config.Source, inner source.Connector) source.Connector {
 			h.ValueByField[name] += xxh3.HashString(user.GetRecognizer().GetVersion())
 		}
 	}
-	for alias, target := range overlay.GetAliases(inner) {
-		if _, isDeclared := settings.Aliases[alias]; !isDeclared {
-			h.ValueByField[alias] += xxh3.HashString(target)
-		}
-		h.ValueByField[alias] += h.ValueByField[target]
-		if hash := h.LaterByField[target]; hash != 0 {
-			h.LaterByField[alias] = hash
-		}
+	targetByAlias := overlay.GetAliases(inner)
+	for _, alias := range slices.Sorted(maps.Keys(targetByAlias)) {
+		_, isDeclared := settings.Aliases[alias]
+		h.addAlias(alias, targetByAlias[alias], isDeclared)
 	}
 	if strings.HasPrefix(h.capabilities.CursorFormat, "rest time ") { // Such a source serves its own order as "oldest".
 		h.Common += h.TimeOrders + h.ValueByField[source.TimeField]
@@ -115,6 +113,20 @@ type hasher struct {
 	source.SettingHashes
 	capabilities source.Capabilities
 	values       []config.Value
+}
+
+// addAlias gives alias the hashes of target. No entry of release 0.7.0 has an alias that is not declared.
+func (h *hasher) addAlias(alias, target string, isDeclared bool) {
+	h.ValueByField[alias] += h.ValueByField[target]
+	if !isDeclared {
+		h.ValueByField[alias] += xxh3.HashString(target)
+		h.LaterByField[alias] = h.ValueByField[alias]
+	} else if hash := h.LaterByField[target]; hash != 0 {
+		h.LaterByField[alias] = hash
+	}
+	if remote := source.GatewayHashes(h.capabilities.GatewaySettings); remote.IsComplete() {
+		h.capabilities.GatewaySettings = string(remote.AddHash(source.GatewayCommonKey+alias, remote.GetFieldHash(target)))
+	}
 }
 
 // setting is one scalar of an entry.

@@ -14,8 +14,9 @@ import (
 
 // endpoint holds the connections and the credentials of one origin.
 type endpoint struct {
-	client     *httppool.Client
-	authorizer httpsource.Authorizer
+	client      *httppool.Client
+	poolOptions httppool.Options
+	authorizer  httpsource.Authorizer
 	// isGateway is true if the body of a failure is a GatewayProblem.
 	isGateway bool
 	// extraHeader is added to each request.
@@ -36,7 +37,7 @@ func openEndpoint(settings *config.Source, environment source.Environment, o *op
 	if err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
-	return &endpoint{authorizer: authorizer, client: httppool.New(httppool.Options{
+	poolOptions := httppool.Options{
 		URL:               baseURL,
 		TLSConfig:         tlsConfig,
 		Dialer:            dialer,
@@ -47,7 +48,8 @@ func openEndpoint(settings *config.Source, environment source.Environment, o *op
 		WaitsForCancelled: settings.Limits.MaxConcurrency > 0,
 		PrimingURL:        primingURL,
 		DialTimeout:       environment.Timeout,
-	})}, nil
+	}
+	return &endpoint{authorizer: authorizer, client: httppool.New(poolOptions), poolOptions: poolOptions}, nil
 }
 
 // authorizeHeader returns header with the source's credentials. It does not change header, which requests share.

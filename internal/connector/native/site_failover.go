@@ -120,14 +120,14 @@ func (c *siteClient) sendAttempt(ctx context.Context, call *siteCall, target *re
 }
 
 // postToAnyReplica sends a request other than a site request to the endpoint at pathElements. If a replica or its source is unreachable,
-// or the replica's file lacks the source, it asks the next one.
+// the replica is silent, or its file lacks the source, it asks the next one.
 func (c *siteClient) postToAnyReplica(ctx context.Context, header http.Header, body []byte, pathElements ...string) (*http.Response, error) {
 	for asked := []*replica(nil); ; {
 		selected := c.selectReplica(nil, asked...)
-		response, err := selected.post(ctx, selected.address.JoinPath(pathElements...), header, body)
+		response, err := selected.postWhileResponsive(ctx, max(c.policy.GetTimeout(), minReplicaSilence), header, body, pathElements)
 		selected.recordResponse(ctx, err)
 		failure, isFailure := errors.AsType[*source.Error](err)
-		isRepeatable := isFailure && (failure.Code == api.SourceUnreachable || failure.Code == api.SourceReconfigured)
+		isRepeatable := isFailure && (failure.IsConnectionFailure || failure.Code == api.SourceUnreachable || failure.Code == api.SourceReconfigured)
 		if asked = append(asked, selected); !isRepeatable || len(asked) == len(c.replicas) || ctx.Err() != nil {
 			return response, err
 		}

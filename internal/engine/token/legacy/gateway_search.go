@@ -20,14 +20,20 @@ type markerCounter struct {
 	hashesIDs bool
 	// needsOnlyAnchor is true if the rows before the anchor are consumed, however many they are.
 	needsOnlyAnchor bool
+	// hasIDOrder implies the same. A later release can match other rows, so only markerCount then bounds the search for a deleted anchor.
+	hasIDOrder bool
 
-	count  int64
-	digest uint32
+	count int64
+	// markerCount counts the rows that are part of the stream whether they match or not.
+	markerCount int64
+	digest      uint32
 }
 
 // addRow reports whether the row with hash is the last one that stored has consumed.
 func (c *markerCounter) addRow(stored *gatewayPosition, hash uint64, isMatch bool) (isAnchor bool) {
-	if !isMatch && hash>>32%c.interval != 0 {
+	if hash>>32%c.interval == 0 {
+		c.markerCount++
+	} else if !isMatch {
 		return false
 	}
 	if !isMatch && c.hashesIDs {
@@ -35,7 +41,16 @@ func (c *markerCounter) addRow(stored *gatewayPosition, hash uint64, isMatch boo
 	}
 	c.count, c.digest = c.count+1, (c.digest+uint32(hash))&digestMask
 	hasConsumedTies := c.count == stored.tieCount && (stored.tieDigest == 0 || stored.tieDigest == c.digest)
-	return stored.anchor.matchesID(hash) && (hasConsumedTies || c.needsOnlyAnchor)
+	return stored.anchor.matchesID(hash) && (hasConsumedTies || c.needsOnlyAnchor || c.hasIDOrder)
+}
+
+// hasIDOrder reports whether stored is a point in the order of ids, in which no row moves, and enough of its anchor is known.
+func (u *Upstream) hasIDOrder(stored *gatewayPosition) bool {
+	const minAnchorWidth = 24
+	methods, capabilities := u.listSearchMethods(stored), u.Connector.Capabilities()
+	isObjectStore := capabilities.FileLimit != nil && capabilities.FileLimit.SettingName == "max_file_bytes" // It lists by key.
+	return !stored.hasKey && len(methods) == 1 && methods[0].Order == source.OrderSource &&
+		(isObjectStore || capabilities.OrderedBy.Field == source.IDField) && stored.anchor.getIDWidth() >= minAnchorWidth
 }
 
 // trustsTieOrder reports whether the anchor alone shows the position of stored among its ties. Where a walk has turned
@@ -102,12 +117,12 @@ func (u *Upstream) listMarkerWindows(stored *gatewayPosition) (windows []int) {
 
 func (u *Upstream) listMarkerCounters(stored *gatewayPosition) (counters []markerCounter) {
 	const markersPerPage, minInterval = 2, 16
-	needsOnlyAnchor := trustsTieOrder(stored, new(u.Connector.Capabilities()))
+	needsOnlyAnchor, hasIDOrder := trustsTieOrder(stored, new(u.Connector.Capabilities())), u.hasIDOrder(stored)
 	for _, window := range u.listMarkerWindows(stored) {
 		for _, hashesIDs := range []bool{false, true} {
 			interval := uint64(max(window/markersPerPage, minInterval))
 			counters = append(counters,
-				markerCounter{interval: interval, hashesIDs: hashesIDs, needsOnlyAnchor: needsOnlyAnchor})
+				markerCounter{interval: interval, hashesIDs: hashesIDs, needsOnlyAnchor: needsOnlyAnchor, hasIDOrder: hasIDOrder})
 		}
 	}
 	return counters
@@ -151,7 +166,9 @@ func (u *Upstream) search(stored *gatewayPosition) (_ GatewayStart, isFound bool
 // passConsumedRows moves start past the rows that stored has consumed, and reports whether they are unchanged.
 func (u *Upstream) passConsumedRows(start *GatewayStart, stored *gatewayPosition) (isFound bool, err error) {
 	counters, mayInferKeys := u.listMarkerCounters(stored), u.mayInferKeys()
-	lacksRows := func(counter markerCounter) bool { return counter.count < stored.tieCount || counter.needsOnlyAnchor }
+	lacksRows := func(counter markerCounter) bool {
+		return counter.count < stored.tieCount || counter.needsOnlyAnchor || counter.hasIDOrder && counter.markerCount < stored.tieCount
+	}
 	definition := u.Define(start.Method, start.IsGuarded)
 	err = u.Scan(definition, start.Continuation, stored.tieCount, func(batch *iterator.Batch) bool {
 		var end int

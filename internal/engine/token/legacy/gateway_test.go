@@ -191,3 +191,23 @@ func FuzzReadPosition(f *testing.F) {
 		}
 	})
 }
+
+// A later release finds more text in files, so a consumed row may match that did not.
+func TestPositionInTheOrderOfIDsIsFoundAfterOtherMatches(t *testing.T) {
+	for _, tieCount := range []int64{8, 30} {
+		stored := gatewayPosition{tieCount: tieCount, anchor: newSignature(xxh3.HashString("150")), markerPageSize: 100}
+		start, err := ConvertGatewayPosition(stored.encode(), newUpstream(source.CursorOpaque, true))
+		require.NoError(t, err)
+		assert.Equal(t, "151", start.Continuation.Hint)
+		bucket := newUpstream(source.CursorKeyset, false)
+		capabilities := bucket.Connector.Capabilities()
+		capabilities.FileLimit = &source.FileLimit{SettingName: "max_file_bytes"}
+		bucket.Connector = describedSource{capabilities: capabilities}
+		start, err = ConvertGatewayPosition(stored.encode(), bucket)
+		require.NoError(t, err)
+		assert.Equal(t, "151", start.Continuation.Hint)
+		start, err = ConvertGatewayPosition(stored.encode(), newUpstream(source.CursorOpaque, false))
+		require.NoError(t, err)
+		assert.Equal(t, (&iterator.KeylessState{MarksRows: true}).NewContinuation(), start.Continuation, "the anchor may have moved")
+	}
+}

@@ -335,3 +335,24 @@ func TestScopeThatChangesBackAfterARestartMakesTheExportIncomplete(t *testing.T)
 	))
 	assert.Equal(t, []string{"the scope of source mail changed during the export"}, f.runExport().IncompleteReasons)
 }
+
+// The command of an earlier release takes a scope that a node has reworded for a changed one.
+func TestRerunWithdrawsAChangeOfScopeThatSelectsTheSameRows(t *testing.T) {
+	const reason, scope = "the scope of source mail changed during the export", "the objects of the bucket host/records"
+	for earlierScope, expected := range map[string][]string{
+		scope + "; time is when an object was last uploaded": {}, "the objects of the bucket host/other": {reason},
+	} {
+		f := newFixture(t, "rows.jsonl", 7)
+		f.setSourceState(scope, api.StatusActive)
+		stored := f.runExport()
+		stored.SourcesSearched[0].EarlierScopes, stored.IncompleteReasons, stored.Complete = []string{earlierScope}, []string{reason}, false
+		encoded, err := json.Marshal(stored)
+		require.NoError(t, err)
+		f.writeFile(GetManifestPath(f.OutputPath), encoded)
+		stored.IncompleteReasons, stored.Complete = expected, len(expected) == 0
+		assert.Equal(t, stored, f.runExport())
+		written, err := readJSONFile[Manifest](GetManifestPath(f.OutputPath), manifestVersion)
+		require.NoError(t, err)
+		assert.Equal(t, expected, written.IncompleteReasons)
+	}
+}

@@ -148,10 +148,27 @@ func (m *Manifest) ListIncompleteReasons() []string {
 	}
 	for index := range m.SourcesSearched {
 		if searched := &m.SourcesSearched[index]; searched.hasChangedScope() {
-			reasons = append(reasons, fmt.Sprintf("the scope of source %s changed during the export", searched.Source))
+			reasons = append(reasons, searched.formatScopeReason())
 		}
 	}
 	return m.appendRowReasons(reasons)
+}
+
+func (s *SearchedSource) formatScopeReason() string {
+	return fmt.Sprintf("the scope of source %s changed during the export", s.Source)
+}
+
+// removeRewordedScopes removes each reason that an earlier release has given for a scope that a node had only reworded, and reports whether
+// there was any.
+func (m *Manifest) removeRewordedScopes() (isChanged bool) {
+	for index := range m.SourcesSearched {
+		searched := &m.SourcesSearched[index]
+		if reasonIndex := slices.Index(m.IncompleteReasons, searched.formatScopeReason()); reasonIndex >= 0 && len(searched.EarlierScopes) > 0 && !searched.hasChangedScope() {
+			m.IncompleteReasons, isChanged = slices.Delete(m.IncompleteReasons, reasonIndex, reasonIndex+1), true
+			m.Complete = len(m.IncompleteReasons) == 0
+		}
+	}
+	return isChanged
 }
 
 func (m *Manifest) appendRowReasons(reasons []string) []string {

@@ -201,12 +201,15 @@ func (r *walkRun) addPreviousToken(page *Page) (err error) {
 // readBackwardPage returns the page that ends where the run starts, in the user's order.
 func (r *walkRun) readBackwardPage() (*Page, error) {
 	page, err := r.readPage(r.token.PageSize)
-	if err != nil || page.StopReason == api.StopRecovering {
-		return page, err
+	if err != nil {
+		return nil, err
 	}
-	turned, _ := r.buildReverseToken()
-	if turned == nil { // The page has no rows, and the next token continues the search for its end.
-		page.StopReason = api.StopRecovering
+	var turned *token.Token
+	if page.StopReason != api.StopRecovering {
+		turned, _ = r.buildReverseToken()
+	}
+	if turned == nil { // The page has no rows, and both tokens continue the search for its end.
+		page.StopReason, page.PreviousPageToken = api.StopRecovering, page.NextPageToken
 		return page, nil
 	}
 	page.reverseRows()

@@ -86,3 +86,27 @@ func TestPreviousPageWithADroppedSourceLeadsBack(t *testing.T) {
 	}
 	require.Equal(t, archive.listRowNames()[3000:], requireWalk(t, node, api.SearchRequest{PageToken: previous.NextPageToken}))
 }
+
+func TestPreviousPageThatIsRecoveringLeadsBack(t *testing.T) {
+	sources := newSeekableSources(1, 3100)
+	archive := sources[0]
+	archive.capabilities.MaxPageSize = 20
+	for index := range archive.rows[:3000] {
+		archive.rows[index].time = baseTime
+	}
+	node := newTestEngine(t, sources)
+	startTime := baseTime.Add(3000 * time.Second).Format(time.RFC3339)
+	page := requirePage(t, node, api.SearchRequest{Query: matchQuery, Order: api.OrderOldest, StartTime: startTime, PageSize: new(200)})
+	rowCount, recoveringCount := 0, 0
+	for pageIndex := 0; page.PreviousPageToken != ""; pageIndex++ {
+		if pageIndex == 8 {
+			expireCursors(sources)
+		}
+		page = requirePage(t, node, api.SearchRequest{PageToken: page.PreviousPageToken})
+		if rowCount += len(page.Rows); page.StopReason == api.StopRecovering {
+			recoveringCount++
+		}
+	}
+	require.Positive(t, recoveringCount)
+	require.Equal(t, 3000, rowCount)
+}

@@ -20,6 +20,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // cutNextReply makes the next reply of remote end after the first half of its frames. If remote serves stripes, whole replies pass.
@@ -157,4 +159,32 @@ func TestStripeThatIsCutBeforeTheOthersBeginFailsNoPage(t *testing.T) {
 		})
 	}
 	walkers.Wait()
+}
+
+func TestReplyThatAGatewayEndsForLackOfMemoryChangesNoPage(t *testing.T) {
+	knownbug.Run(t, "the page differs", func(t *testing.T) {
+		_, entry := serveSimulator(t, federation.Settings{"row_count": 10_000, "max_page_size": 10, "pushdown": "none", "ordered_by_id": true})
+		remote := startSite(t, 1, entry)
+		node := newEngine(t, remote.entries...)
+		request := api.SearchRequest{Query: "unicorn"}
+		expected := fetchPage(t, node, request)
+		for _, batchCount := range []int{5, 100} {
+			var isCut atomic.Bool
+			remote.intercept.Store(new(func(_ int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				body := peekBody(request)
+				frames := readFrames(t, string(body), bytes.NewReader(serveSiteRequest(request.Context(), next, body)))
+				if batchCount < len(frames) && !isCut.Swap(true) {
+					failure := &site.Failure{Code: api.SourceRateLimited, Detail: source.GatewayOverloadDetail}
+					frames = append(frames[:batchCount], &site.Frame{End: &site.StreamEnd{Failure: failure}})
+				}
+				var block site.BlockWriter
+				for _, frame := range frames {
+					block.AddFrame(frame)
+				}
+				writer.Header().Set("Content-Type", "application/vnd.fedsearch.site")
+				_, _ = writer.Write(block.TakeBlock(false))
+			}))
+			require.Equal(t, string(expected.AppendJSON(nil)), string(fetchPage(t, node, request).AppendJSON(nil)), "the page differs")
+		}
+	})
 }

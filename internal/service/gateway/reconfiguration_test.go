@@ -302,3 +302,14 @@ func TestChangeOfTheDisplayNamesBehindAnAliasIsRefused(t *testing.T) {
 		assert.True(t, isReconfigured(w.readPage(t.Context())), route)
 	}
 }
+
+func TestBookmarkOfAPageWithARestartIsThatPage(t *testing.T) {
+	t.Parallel()
+	node := newRoutedEngine(t, serveCorpus(t).merge(seekable).formatYAML(t), true)
+	for _, first := range []api.SearchRequest{{}, {Order: api.OrderOldest}, {Order: api.OrderOldest, StartTime: "2024-01-09"}} {
+		first.Query, first.PageSize = "*", new(10)
+		page := fetchPage(t, node, api.SearchRequest{PageToken: fetchPage(t, node, first).NextPageToken, RestartSources: []string{"a"}})
+		assert.Empty(t, page.UnverifiedSources)
+		assert.Equal(t, string(page.AppendJSON(nil)), string(fetchPage(t, node, api.SearchRequest{PageToken: page.PageToken}).AppendJSON(nil)))
+	}
+}

@@ -178,11 +178,13 @@ func (e *exporter) iterateBaseRows() storedRows {
 
 // loadExportedRows adds the rows of the base to known, and marks those that the pass has seen.
 func (e *exporter) loadExportedRows(ctx context.Context, known *ledger.Ledger) error {
+	e.withheld = withheldRows{}
 	for row, err := range e.iterateBaseRows() {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 		known.Add(row.identify(known))
+		e.withheld.addRow(row.RecordReference, row.fields)
 	}
 	if seen := e.state.Pass.Seen; len(seen) > 0 && known.RestorePassState(seen) != nil {
 		return e.refusePass(GetCheckpointPath(e.OutputPath), "is damaged")

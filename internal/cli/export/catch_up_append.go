@@ -107,11 +107,13 @@ func (a *passAppender) appendRows(outputDigest hash.Hash) error {
 		if outcome.IsMovedHere {
 			a.targetByMove[moveKey{stored.Source, outcome.MoveID}] = stored.RecordReference
 		}
+		isServedVersion := a.withheld.takeServedRow(stored.RecordReference, stored.fields)
 		// A refused container leaves its source unchecked, which a later pass can repair.
-		if outcome.IsKnownRow() || ledger.IsRefusedContainer(stored.ID, stored.fields) {
+		if outcome.IsKnownRow() && !isServedVersion || ledger.IsRefusedContainer(stored.ID, stored.fields) {
 			continue
 		}
-		row := api.Row{Source: stored.Source, ID: stored.ID, Fields: stored.fieldsText, Late: a.state.Order != api.OrderInterleave, MayRepeat: outcome.HasOtherVersion}
+		row := api.Row{Source: stored.Source, ID: stored.ID, Fields: stored.fieldsText, Late: a.state.Order != api.OrderInterleave}
+		row.MayRepeat = outcome.HasOtherVersion || isServedVersion
 		if a.buffer, err = encodeRow(a.buffer[:0], row); err != nil {
 			return err
 		}

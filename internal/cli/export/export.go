@@ -93,6 +93,8 @@ type exporter struct {
 	rescopedNames []string
 	// base is nil unless this is a catch-up. It is the manifest before the pass.
 	base *Manifest
+	// withheld describes the output before the pass.
+	withheld withheldRows
 	// readRowCount counts the rows that this run has received.
 	readRowCount int64
 }

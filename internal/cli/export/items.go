@@ -137,7 +137,7 @@ func (e *exporter) canAddOriginals(ctx context.Context, manifest *Manifest) bool
 
 // writeDerivedFiles reads the whole output, writes what follows from its rows, and last the manifest.
 func (e *exporter) writeDerivedFiles(ctx context.Context, manifest *Manifest) (err error) {
-	lister := &itemLister{manifest: manifest}
+	lister := &itemLister{manifest: manifest, withheld: withheldRows{}}
 	if lister.isMissing, err = e.readMissingRowNumbers(manifest); err != nil {
 		return err
 	}
@@ -195,6 +195,7 @@ type itemLister struct {
 	manifest *Manifest
 	// isMissing is the result of readMissingRowNumbers.
 	isMissing map[int64]bool
+	withheld  withheldRows
 	// copies and downloader are nil unless they were requested.
 	copies     *client.CopyIndex
 	downloader *downloader
@@ -271,9 +272,7 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 		l.manifest.TruncatedRowCount++
 	}
 	item.isObsolete = l.isMissing[rowNumber] && ledger.IsRefusedContainer(row.ID, row.fields)
-	if item.IsUnsearched && !item.isObsolete {
-		l.manifest.UnsearchedRowCount++
-	}
+	l.countWithheldRow(&item, row)
 	if item.MayRepeat {
 		l.manifest.MayRepeatRowCount++
 	}
@@ -293,6 +292,19 @@ func (l *itemLister) addRow(rowNumber int64, row *storedRow) Item {
 		l.copies.AddReference(row.RecordReference, record.FormatValue(row.getField(client.MessageIDField)))
 	}
 	return item
+}
+
+// countWithheldRow omits a row that a catch-up has found to be missing, or whose served version it has appended.
+func (l *itemLister) countWithheldRow(item *Item, row *storedRow) {
+	if l.isMissing[item.RowNumber] {
+		return
+	}
+	isServedVersion := l.withheld.addRow(row.RecordReference, row.fields)
+	if item.IsUnsearched {
+		l.manifest.UnsearchedRowCount++
+	} else if passes := l.manifest.CatchUps; isServedVersion && len(passes) > 0 && item.RowNumber > passes[0].AfterRow {
+		l.manifest.UnsearchedRowCount--
+	}
 }
 
 // countElements returns the length of a JSON array, and 1 for any other value that is not empty.

@@ -112,3 +112,30 @@ func TestRerunOfAReviewReadsTheSourceThatHadFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchUpCompletesAnExportOnceAWithheldRowIsServed(t *testing.T) {
+	for _, fileName := range allFormats {
+		for _, members := range []string{`"title":"fee"`, `"uid_validity":7,"message_id":"a"`} {
+			f := newFixtureOfFormat(t, fileName, 0)
+			f.handler.Sources = []api.ExportedSource{describeSource("mail", api.StatusExhausted)}
+			f.overridePath("/v1/records/content", func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set("Content-Disposition", `attachment; filename="a.txt"`)
+			})
+			newRow := func(id, content string) api.Row {
+				return api.Row{Source: "mail", ID: id, Fields: []byte("{" + members + "," + content + "}")}
+			}
+			const withheld = `"unsearched_fields":["text"]`
+			f.handler.Rows = []api.Row{newRow("hit", withheld), newRow("no hit", withheld)}
+			f.runExport()
+			f.CatchUp = true
+			assert.EqualValues(t, 2, f.runExport().UnsearchedRowCount, fileName)
+			served := newRow("hit", `"text":"kickback"`)
+			f.handler.Rows = slices.Repeat([]api.Row{served}, 2*apitest.BatchSize)
+			f.interruptExport()
+			f.runExport()
+			manifest := f.runExport()
+			assert.Empty(t, manifest.IncompleteReasons, "%s, %s", fileName, members)
+			assert.Equal(t, [][3]int64{{0, 0, 0}, {1, 1, 0}, {0, 1, 0}}, listPassCounts(manifest), "%s, %s", fileName, members)
+		}
+	}
+}

@@ -114,6 +114,9 @@ func (e *exporter) selectNewRows(rows []api.Row) []api.Row {
 				e.recordUnmarkedRepeat(&row)
 			}
 		case ledger.StatusKnown:
+			if e.withheld.isServedVersion(&row) {
+				newRows = append(newRows, row)
+			}
 		}
 	}
 	return newRows

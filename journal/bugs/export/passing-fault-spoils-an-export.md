@@ -8,6 +8,6 @@ Cause: each took its finished state for final.
 Fix: a pass appends no such row, since its source is unchecked anyway, and a stored one no longer counts once a pass has read its source whole. A rerun of a production appends a late native as a new family,
 so that control numbers stay, and lists it in `replacements`. A rerun of a tagged export looks up its missing rows in a pass. A read-only copy, or a rerun without a node, is only verified.
 
-A single row whose content was withheld still keeps its export incomplete after the source serves it, because a pass appends no edit.
+A pass also appends the served version of a withheld row, marked `may_repeat`. The withheld one then no longer counts, nor does one that the pass finds missing.
 
 Tests: those in passing_faults_test.go.

@@ -193,7 +193,7 @@ func formatFragmentAtom(segment []string) string {
 
 // countLenientWords returns an upper bound of the words of filter whose fragments are searched.
 func countLenientWords(filter query.Filter) (wordCount int) {
-	if predicate := filter.Predicate; predicate != nil && predicate.IsLenientAtSource && predicate.Type == query.Text {
+	if predicate := filter.Predicate; predicate != nil && predicate.IsLenientAtSource && store.IsWordSearch(predicate) {
 		return min(len(match.SplitWords(predicate.Value)), store.MaxWordsPerTerm)
 	}
 	for _, child := range filter.Children {

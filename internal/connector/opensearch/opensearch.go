@@ -116,6 +116,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err != nil {
 		return nil, err
 	}
+	store.EnableWordSearch(c.capabilities.Schema, settings)
 	c.capabilities.HasLocators = true
 	c.capabilities.ReportsStreamFormat = true
 	if c.signer, err = c.options.buildSigner(settings); err != nil {

@@ -20,7 +20,8 @@ func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 	case store.IsRowID(c.capabilities.Schema, predicate):
 		return store.ClassifyRowID(predicate)
 	case predicate.Type == query.Number, predicate.Type == query.Time,
-		c.options.RegexpQueries && predicate.Type == query.Keyword && formatKeywordRegexp(predicate, 0) != "",
+		c.options.RegexpQueries && predicate.Type == query.Keyword && store.IsWordSearch(predicate) && listNameRegexps(predicate) != nil,
+		c.options.RegexpQueries && predicate.Type == query.Keyword && !store.IsWordSearch(predicate) && formatKeywordRegexp(predicate, 0) != "",
 		c.options.RegexpQueries && predicate.Type == query.Text && listTermRegexps(predicate, map[string]*fragmentRegexps{}) != nil:
 		return query.PushdownInexact
 	default:

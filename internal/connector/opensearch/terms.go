@@ -42,7 +42,7 @@ const (
 	maxPatternLength = maxRegexpLength - len(keywordStartRegexp+"()"+wordEndRegexp)
 )
 
-func (b *queryBuilder) buildKeywordClause(field indexedField, predicates []*query.Predicate) object {
+func (b *queryBuilder) buildKeywordValueClause(field indexedField, predicates []*query.Predicate) object {
 	if field.ignoreAbove > 0 && store.IsAnyLenient(predicates) {
 		// A list of addresses may be longer than any limit.
 		return b.buildKeywordWordsClause(field.textPath, predicates)

@@ -77,6 +77,7 @@ func (i *indexSet) listMissingIndexes(t *table, isSortable bool, participantFiel
 		addPartialIndex(i.irregularFields, irregularCharacters)
 		addPartialIndex(i.ligatureFields, ligatureCharacters)
 		addPartialIndex(i.repairableFields, repairableExpression)
+		addPartialIndex(i.nameExceptionFields, nameExceptionExpression)
 		if isIndexed, isProbed := i.splitWordFields[field.name]; isProbed && !isIndexed {
 			condition := formatSplitWordTest(name, "'"+markup.SplitWordExpression+"'")
 			missing = append(missing, missingIndex{effect, "(" + id + ") WHERE " + condition})

@@ -31,6 +31,8 @@ type indexSet struct {
 	comparedFields, trigramFields, irregularFields, ligatureFields map[string]bool
 	// repairableFields and mailboxFields have the partial index for repairableExpression and for mailboxExpression.
 	repairableFields, mailboxFields map[string]bool
+	// nameExceptionFields have the partial index for nameExceptionExpression. Only the keywords with query.TraitWordSearch are probed.
+	nameExceptionFields map[string]bool
 	// splitWordFields have the partial index for markup.SplitWordExpression. Only the fields with query.TraitMarkup are probed.
 	splitWordFields   map[string]bool
 	estimatedRowCount float64
@@ -90,7 +92,7 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 	indexes := &indexSet{
 		comparedFields: map[string]bool{}, trigramFields: map[string]bool{}, irregularFields: map[string]bool{},
 		ligatureFields: map[string]bool{}, repairableFields: map[string]bool{}, mailboxFields: map[string]bool{}, probeTime: time.Now(),
-		splitWordFields: map[string]bool{},
+		splitWordFields: map[string]bool{}, nameExceptionFields: map[string]bool{},
 	}
 	var statements []statement
 	var readers []func(planNode)
@@ -114,7 +116,10 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 			addProbe(func(probe *statement) string { return "WHERE " + formatCondition(probe) },
 				func(plan planNode) { fields[field.name] = plan.isServedByIndex() })
 		}
-		switch name := "t." + field.column.quoteName(); {
+		name := "t." + field.column.quoteName()
+		acceptsTrigrams := field.column.isText() && field.column.IsDeterministic && t.locale.isUTF8()
+		formatTrigramProbe := func(*statement) string { return name + " ~ '" + probeConstant + "'" }
+		switch declared, _ := t.schema.Find(field.name); {
 		case field.fieldType == 0 || !field.isPlain():
 		case field.fieldType != query.Text:
 			addConditionProbe(indexes.comparedFields, func(probe *statement) string {
@@ -123,8 +128,12 @@ func (s *session) probeIndexes(ctx context.Context) (*indexSet, error) {
 			if field.fieldType == query.Keyword {
 				addConditionProbe(indexes.mailboxFields, func(probe *statement) string { return t.newFormatter(probe).formatMailboxSearch(field, nil) })
 			}
-		case field.column.isText() && field.column.IsDeterministic && t.locale.isUTF8():
-			addConditionProbe(indexes.trigramFields, func(*statement) string { return name + " ~ '" + probeConstant + "'" })
+			if acceptsTrigrams && declared.Traits&query.TraitWordSearch != 0 {
+				addConditionProbe(indexes.trigramFields, formatTrigramProbe)
+				addConditionProbe(indexes.nameExceptionFields, func(probe *statement) string { return name + " ~ " + probe.bind(nameExceptionExpression) })
+			}
+		case acceptsTrigrams:
+			addConditionProbe(indexes.trigramFields, formatTrigramProbe)
 			addConditionProbe(indexes.irregularFields, func(probe *statement) string { return name + " ~ " + probe.bind(irregularCharacters) })
 			addConditionProbe(indexes.ligatureFields, func(probe *statement) string { return name + " ~ " + probe.bind(ligatureCharacters) })
 			addConditionProbe(indexes.repairableFields, func(probe *statement) string { return name + " ~ " + probe.bind(repairableExpression) })

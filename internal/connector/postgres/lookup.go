@@ -26,6 +26,9 @@ const (
 	ligatureCharacters = `[\u017f\u1e9e\u212a\ufb00-\ufb06]`
 )
 
+// nameExceptionExpression is found in each keyword that may match a name or an address although a lookup misses it.
+var nameExceptionExpression = strings.Join([]string{irregularCharacters, ligatureCharacters, repairableExpression, store.UnreadableAddressExpression}, "|")
+
 var ligaturePattern = regexp.MustCompile("[\u017f\u1e9e\u212a\ufb00-\ufb06]")
 
 // lookup finds the rows whose field has both expressions. Each is nothing but letters that the trigram index reads, so
@@ -46,9 +49,14 @@ func (i *indexSet) planLookups(t *table, filter query.Filter) (lookups []lookup)
 	if t.id.IsArray || !i.hasIDOrder {
 		return nil
 	}
-	lookupByTerm := map[*query.Predicate]lookup{}
+	lookupByTerm, isSearched := map[*query.Predicate]lookup{}, hasSearch(filter)
 	terms := store.FindCover(filter, func(term *query.Predicate) (isUsable bool) {
-		if i.trigramFields[term.Field] && i.irregularFields[term.Field] && (!term.IsLenientAtSource || i.repairableFields[term.Field]) &&
+		if term.Type == query.Keyword {
+			// Without a search, the indexes for comparisons serve the filter.
+			if i.trigramFields[term.Field] && i.nameExceptionFields[term.Field] && isSearched {
+				lookupByTerm[term], isUsable = buildKeywordLookup(*term, t.id.HasUnicodeTrigrams)
+			}
+		} else if i.trigramFields[term.Field] && i.irregularFields[term.Field] && (!term.IsLenientAtSource || i.repairableFields[term.Field]) &&
 			(!term.ReadsMarkup || i.splitWordFields[term.Field]) {
 			lookupByTerm[term], isUsable = buildLookup(term, i.ligatureFields[term.Field], t.id.HasUnicodeTrigrams)
 		}
@@ -96,6 +104,19 @@ func buildLookup(term *query.Predicate, hasLigatureIndex, hasUnicodeTrigrams boo
 	return result, true
 }
 
+// buildKeywordLookup is buildLookup for a keyword. Of an address it prefers the local part, since most rows may have the domain.
+func buildKeywordLookup(term query.Predicate, hasUnicodeTrigrams bool) (result lookup, ok bool) {
+	localPart, _, _ := strings.Cut(term.Value, "@")
+	term.Operator = query.OpMatchPrefix // It covers every operator of a keyword.
+	for _, value := range []string{localPart, term.Value} {
+		term.Value = value
+		if result, ok = buildLookup(&term, true, hasUnicodeTrigrams); ok {
+			return lookup{fieldName: result.fieldName, expressions: result.expressions}, true
+		}
+	}
+	return lookup{}, false
+}
+
 // computeMinLength counts the characters of the shortest string of pattern.
 func computeMinLength(pattern spelling.Pattern) (length int) {
 	for _, segment := range pattern {
@@ -128,7 +149,11 @@ func (t *table) formatLookups(s *statement, lookups []lookup) string {
 		name := "t." + field.column.quoteName()
 		selectWhere := fmt.Sprintf("SELECT t.%s FROM %s AS t WHERE ", t.id.quoteName(), t.id.Table)
 		selectIDs := selectWhere + name + " ~ "
-		selections = append(selections, selectIDs+s.bind(irregularCharacters), fmt.Sprintf(
+		exceptions := irregularCharacters
+		if field.fieldType == query.Keyword {
+			exceptions = nameExceptionExpression
+		}
+		selections = append(selections, selectIDs+s.bind(exceptions), fmt.Sprintf(
 			"SELECT found.* FROM unnest(%s::text[], %s::text[]) AS terms(a, b), LATERAL (%sterms.a AND %s ~ terms.b OFFSET 0) AS found",
 			s.bindArray(first), s.bindArray(second), selectIDs, name))
 		if omitsLigatures {

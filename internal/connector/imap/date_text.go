@@ -2,6 +2,7 @@ package imap
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -16,6 +17,33 @@ const (
 	// the text of that header accepts a message, not even a negated one.
 	searchableDateKey = `(HEADER Date ":" NOT HEADER Date ":~:")`
 )
+
+// dependsOnUnusualYearKey reports whether current may have a match that only unusualYearKey accepts.
+func (o *operation) dependsOnUnusualYearKey(current *segment, keys serverKeys) bool {
+	if current.dateKey != "" {
+		return strings.Contains(current.dateKey, unusualYearKey)
+	}
+	// The turns of an interleave that is older than the contract count the server's own matches.
+	return o.UsesContract && strings.Contains(keys.wordlessKey, unusualYearKey) && findLatestTime(current.filter) > lastSearchTime
+}
+
+// findLatestTime returns an upper bound of the Unix time of the matches of filter.
+func findLatestTime(filter query.Filter) int64 {
+	var bounds []int64
+	for _, child := range filter.Children {
+		bounds = append(bounds, findLatestTime(child))
+	}
+	switch {
+	case filter.Kind == query.KindAnd:
+		return slices.Min(bounds)
+	case filter.Kind == query.KindOr:
+		return slices.Max(bounds)
+	case filter.Kind == query.KindPredicate && isTimePredicate(filter.Predicate):
+		return getTimeRange(filter.Predicate).latest
+	default:
+		return allTimes.latest
+	}
+}
 
 // listIndexedDateSteps returns the steps that add to the matches of current each message for which unusualYearKey has no effect.
 func (o *operation) listIndexedDateSteps(current *segment) []step {

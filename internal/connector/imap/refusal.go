@@ -3,11 +3,10 @@ package imap
 import (
 	"cmp"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
-	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/query"
 )
@@ -90,6 +89,9 @@ func (d *download) fetchMessages(messages []*message) error {
 				return cmp.Or(cmp.Compare(a.state, b.state), cmp.Compare(a.folderKey, b.folderKey), cmp.Compare(a.uid, b.uid))
 			})}
 		}
+		if err := d.checkOutageHasEnded(maps.Keys(d.groupByFolder(retried, statePending, stateNeedsSections))); err != nil {
+			return err
+		}
 		err = d.fetchOnce(retried, true)
 		if err != nil && (!errors.Is(err, errFetchRefused) || len(retried) > 1) {
 			continue
@@ -143,23 +145,4 @@ func (d *download) markRefusedMessages(messages []*message) error {
 		}
 	}
 	return d.reconnect(d.ctx)
-}
-
-// checkFolderIsReadable fails if the server refuses the first, the middle and the last message of target. The fault is
-// then the server's, and every message would be reported.
-func (d *download) checkFolderIsReadable(target *folder) (err error) {
-	sequenceNumbers := []string{"1", "*", fmt.Sprint(target.messageCount/2 + 1)}
-	if int(target.messageCount) < len(sequenceNumbers) || d.isUIDOnly {
-		return nil
-	}
-	for _, sequenceNumber := range sequenceNumbers {
-		if err := d.reconnect(d.ctx); err != nil {
-			return err
-		}
-		probe := wire.NewCommand("FETCH " + sequenceNumber + " " + formatSectionItem("", 1))
-		if err = d.runSteps(step{folder: target, commands: []*wire.Command{probe}}); !errors.Is(err, errFetchRefused) {
-			return err
-		}
-	}
-	return err
 }

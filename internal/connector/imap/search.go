@@ -235,8 +235,7 @@ func (o *operation) listSearchSteps(segments []*segment) (steps []step) {
 		if current.isSaved {
 			steps = append(steps, o.listSavedSteps(current, keys)...)
 		}
-		// The turns of an interleave that is older than the contract count the server's own matches.
-		if strings.Contains(current.dateKey, unusualYearKey) || o.UsesContract && strings.Contains(keys.wordlessKey, unusualYearKey) {
+		if o.dependsOnUnusualYearKey(current, keys) {
 			steps = append(steps, o.listIndexedDateSteps(current)...)
 		}
 	}

@@ -135,3 +135,20 @@ func TestTwoCopiesThatMoveDuringARequestAreDelivered(t *testing.T) {
 		}
 	}
 }
+
+func TestRangeWithAnEndReadsNoOtherHeaderOfAnIndexedFolder(t *testing.T) {
+	t.Parallel()
+	f := fixture{testserver.StartDovecot(t, testserver.DovecotIndex).MailServer}
+	entry := f.CreateMailbox(t, "A", []string{"Date: 7 Mar 2024 10:20:30 +0000\r\n\r\nbody\r\n", "Date: 7 Mar 2020 10:20:30 +0000\r\n\r\nbody\r\n"})
+	f.buildFullTextIndex(t, "A")
+	opened := openConnector(t, entry).(*connector)
+	request := conformance.NewRequest(t, opened, "time>=2024-03-01 time<2024-04-01")
+	request.UsesContract = true
+	segments, err := runOperation(t.Context(), opened.newRequest(request), mailbox{}, func(o *operation) ([]*segment, error) {
+		folders, err := o.listFolders()
+		segments := o.listWholeFolders(folders, o.Filter)
+		return segments, errors.Join(err, o.runSteps(o.listSearchSteps(segments)...))
+	})
+	require.NoError(t, err)
+	assert.Equal(t, 1, countMatches(segments))
+}

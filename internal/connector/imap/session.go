@@ -51,6 +51,8 @@ type connection struct {
 	isDovecot  bool
 	// isUIDOnly is true if the server uses no sequence numbers (RFC 9586).
 	isUIDOnly bool
+	// hasUnavailableFetch is true if the server has refused a FETCH of this attempt as unavailable.
+	hasUnavailableFetch bool
 	// messageLimit is the most messages that the server processes in one command (RFC 9738). wasCut is true if it has
 	// cut a result.
 	messageLimit uint32
@@ -118,6 +120,7 @@ func (s *session) startAttempt(ctx context.Context) error {
 	if err := s.reconnect(ctx); err != nil {
 		return err
 	}
+	s.hasUnavailableFetch = false
 	s.hasArrivals = false
 	s.hasExpunges = false
 	s.removalKeys = nil
@@ -266,6 +269,7 @@ func (s *session) execute(commands ...*wire.Command) error {
 		if isThrottled(getCommandName(command), command.Status) {
 			return checkStatus(command)
 		}
+		s.hasUnavailableFetch = s.hasUnavailableFetch || command.Status != nil && isUnavailable(command.Status)
 		if isUnconnected(command.Status) {
 			s.client = nil
 			return s.newLoginRefusal("accepted %s, but gives it no access", "that the user has the rights to the mailbox "+

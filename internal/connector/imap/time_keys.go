@@ -2,6 +2,7 @@ package imap
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -351,6 +352,9 @@ func (k *keySearch) fetchKeys(segments []*segment) (keys []timeKey, err error) {
 	}
 	existing, err := k.operation.findExistingUIDs(k.listMissingUIDs(segments))
 	if err != nil {
+		return nil, err
+	}
+	if err := k.operation.checkOutageHasEnded(maps.Keys(existing)); err != nil {
 		return nil, err
 	}
 	if err := k.retryKeys(existing); err != nil {

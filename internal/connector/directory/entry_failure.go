@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -25,6 +26,33 @@ var sourceFailures = []error{
 	syscall.EHOSTDOWN, syscall.EHOSTUNREACH, syscall.ENETDOWN, syscall.ENETUNREACH, syscall.ECONNABORTED, syscall.ECONNRESET, syscall.ECONNREFUSED,
 }
 
+// transientFailures often end within retryDelays. The attempt to open a file asks the holder of its lease to release that.
+var (
+	transientFailures = []error{syscall.EAGAIN, syscall.EBUSY, syscall.ESTALE, syscall.EIO}
+	retryDelays       = []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 200 * time.Millisecond}
+)
+
+// retryTransientFailure calls access again after each of retryDelays while it fails with one of transientFailures.
+func retryTransientFailure[T any](ctx context.Context, access func() (T, error)) (T, error) {
+	result, err := access()
+	for _, delay := range retryDelays {
+		if !isAnyOf(err, transientFailures) {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return result, newTimeoutError()
+		case <-time.After(delay):
+		}
+		result, err = access()
+	}
+	return result, err
+}
+
+func isAnyOf(err error, targets []error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}
+
 // classifyEntryFailure returns the reason for which an entry below root that has failed with err is withheld, or else an error of the source.
 func classifyEntryFailure(root *os.Root, err error) (extract.Reason, error) {
 	switch {
@@ -32,7 +60,7 @@ func classifyEntryFailure(root *os.Root, err error) (extract.Reason, error) {
 		return "", err
 	case errors.Is(err, fs.ErrPermission):
 		return reasonDenied, nil
-	case slices.ContainsFunc(sourceFailures, func(failure error) bool { return errors.Is(err, failure) }):
+	case isAnyOf(err, sourceFailures):
 		return "", newAccessError(err)
 	default:
 		return extract.Reason(describeCause(err)), requireEntry(root)

@@ -84,3 +84,35 @@ func TestLockedFileIsWithheld(t *testing.T) {
 	require.Equal(t, []string{"a.txt", "locked.txt", "z.txt"}, conformance.ListIDs(rows))
 	assert.Contains(t, string(rows[1].JSON), "locked.txt: "+syscall.EAGAIN.Error())
 }
+
+func TestFileWhoseFailurePassesIsRead(t *testing.T) {
+	for _, failure := range []error{syscall.EBUSY, syscall.EAGAIN, syscall.ESTALE} {
+		var callCount atomic.Int64
+		opened := openFailingShare(t, func(string) error {
+			if callCount.Add(1) == 2 { // The first call is that of the listing.
+				return failure
+			}
+			return nil
+		})
+		rows := conformance.ReadRows(t, opened, conformance.NewRequest(t, opened, "zebra"))
+		require.Len(t, rows, 3)
+		assert.NotContains(t, string(rows[1].JSON), failure.Error())
+	}
+}
+
+// As a directory, "a.txt" would follow "a.txt.bak".
+func TestFileThatFailsInOneListingIsNotPassed(t *testing.T) {
+	opened := newSubject(t, writeFiles(t, t.TempDir(), map[string]string{"a.txt": "zebra", "a.txt.bak": "zebra"}), "").OpenConnector(t).(*connector)
+	var hasRecovered atomic.Bool
+	opened.lstat = func(root *os.Root, name string) (fs.FileInfo, error) {
+		if name == "a.txt" && !hasRecovered.Load() {
+			return nil, &fs.PathError{Op: "lstat", Path: name, Err: syscall.EIO}
+		}
+		return root.Lstat(name)
+	}
+	rows, next, err := conformance.FetchRows(t.Context(), opened, source.PageRequest{Limit: 1})
+	require.NoError(t, err)
+	hasRecovered.Store(true)
+	rows = append(rows, conformance.ReadRows(t, opened, source.PageRequest{Cursor: next})...)
+	assert.Equal(t, []string{"a.txt", "a.txt.bak"}, conformance.ListIDs(rows))
+}

@@ -108,7 +108,7 @@ func (c *connector) newContentError(ctx context.Context, err error) error {
 }
 
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
-	file, err := c.openFile(ctx, id)
+	file, err := retryTransientFailure(ctx, func() (openedFile, error) { return c.openFile(ctx, id) })
 	if err != nil {
 		return nil, c.newContentError(ctx, err)
 	}
@@ -176,13 +176,16 @@ func (d downloader) DownloadListed(ctx context.Context, listed *objectstore.Obje
 	if monitor.AdmitRequest(ctx) != nil {
 		return nil, newTimeoutError()
 	}
-	file, err := d.openFile(ctx, listed.Key)
-	if err == nil {
-		defer file.discard()
-		var received *objectstore.Download
-		if received, err = d.readFile(ctx, file); err == nil {
-			return received, nil
+	received, err := retryTransientFailure(ctx, func() (*objectstore.Download, error) {
+		file, err := d.openFile(ctx, listed.Key)
+		if err != nil {
+			return nil, err
 		}
+		defer file.discard()
+		return d.readFile(ctx, file)
+	})
+	if err == nil {
+		return received, nil
 	}
 	reason, err := d.classifyFileFailure(ctx, err)
 	if err != nil {

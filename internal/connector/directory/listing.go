@@ -100,7 +100,11 @@ func (w *walk) listDirectory(directory *os.Root, directoryKey string) error {
 		if err != nil {
 			return err
 		}
-		for _, lastName = range names {
+		for _, nextName := range names {
+			if err := w.addPossibleFile(directoryKey+lastName, directoryKey+nextName); err != nil {
+				return err
+			}
+			lastName = nextName
 			if err := flushPending(func(name string) bool { return name+"/" < lastName }); err != nil {
 				return err
 			}
@@ -137,6 +141,16 @@ func (w *walk) addEntry(directory *os.Root, directoryKey, name string) (isDirect
 	return info.IsDir(), w.ctx.Err()
 }
 
+// addPossibleFile withholds the entry at key as a file too, if its type is unknown and nextKey precedes its row as a directory.
+// A walk that continued from nextKey after the failure has ended would otherwise pass the file.
+func (w *walk) addPossibleFile(key, nextKey string) error {
+	failure := w.failureByKey[key+"/"]
+	if failure == nil || key+"/" < nextKey {
+		return nil
+	}
+	return w.addRefusedObject(key, failure)
+}
+
 func (w *walk) listSubdirectory(parent *os.Root, parentKey, name string) error {
 	key := parentKey + name + "/"
 	if !strings.HasPrefix(key, w.request.Prefix) && !strings.HasPrefix(w.request.Prefix, key) {
@@ -159,12 +173,16 @@ func (w *walk) listSubdirectory(parent *os.Root, parentKey, name string) error {
 	if _, statErr := w.owner.statEntry(parent, decodeKey(name)); errors.Is(statErr, fs.ErrNotExist) {
 		return nil
 	}
-	reason, err := classifyEntryFailure(w.root, err)
+	// The prefix may lie inside the directory.
+	return w.addRefusedObject(max(key, w.request.Prefix)+objectstore.DirectoryEnd, err)
+}
+
+func (w *walk) addRefusedObject(key string, failure error) error {
+	reason, err := classifyEntryFailure(w.root, failure)
 	if err != nil {
 		return err
 	}
-	// The prefix may lie inside the directory.
-	refused := objectstore.Object{Key: max(key, w.request.Prefix) + objectstore.DirectoryEnd, IsRefusedDirectory: true}
+	refused := objectstore.Object{Key: key, IsRefusedDirectory: true}
 	if reason != reasonDenied {
 		refused.RefusalReason = reason
 	}

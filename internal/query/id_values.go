@@ -20,7 +20,7 @@ func ReplaceIDValues(text string, replace func(id string) string) string {
 		case isDelimiter(character) || strings.ContainsRune(minusSigns+"~", character):
 			r.offset += utf8.RuneLen(character)
 		default:
-			r.offset += len(r.peekWord())
+			r.skipWord()
 		}
 	}
 	return r.output.String() + text[r.copiedLength:]
@@ -32,6 +32,17 @@ type idReplacer struct {
 	// output holds the result for text[:copiedLength].
 	output       strings.Builder
 	copiedLength int
+}
+
+// skipWord consumes a word, or its part before a term that follows a list separator.
+func (r *idReplacer) skipWord() {
+	for word := r.peekWord(); word != ""; {
+		rest := strings.TrimLeft(word[findListSeparator(word):], listSeparators)
+		r.offset += len(word) - len(rest)
+		if word = rest; selectorPattern.MatchString(strings.TrimLeft(rest, minusSigns+"~")) {
+			return
+		}
+	}
 }
 
 func (r *idReplacer) acceptIDSelector() bool {
@@ -65,8 +76,13 @@ func (r *idReplacer) replaceValues() {
 			depth--
 		case depth > 0 && (r.hasKeyword("OR") || r.hasKeyword("AND") || r.hasKeyword("NOT")):
 			r.offset += len(r.peekWord())
-		case depth > 0 && strings.ContainsRune(listSeparators, r.peekCharacter()):
+		case depth > 0 && strings.ContainsRune(listSeparators+minusSigns, r.peekCharacter()) && formatNumber(r.peekWord()) == "":
 			r.offset += utf8.RuneLen(r.peekCharacter())
+		case r.acceptRegexOpener():
+			if _, err := r.readRegexArgument(); err != nil {
+				return
+			}
+			depth++ // The opener has a parenthesis.
 		case !r.replaceValue():
 			return
 		case depth == 0 && r.acceptListSeparator():
@@ -94,7 +110,7 @@ func (r *idReplacer) replaceValue() bool {
 		if id, err = r.readQuoted(); err != nil {
 			return false
 		}
-	} else if r.offset += len(id); id == "" || r.peekCharacter() == '(' {
+	} else if r.offset += len(id); id == "" {
 		return false
 	} else if strings.ContainsAny(id, "*?") {
 		return true

@@ -21,7 +21,9 @@ func (x *expander) checkFlowEntry(e element, index int) error {
 	if e.Style&yaml.FlowStyle == 0 || value.Tag != nullTag || value.Value != "" || x.hasSeparator(key, value) {
 		return nil
 	}
-	if match := joinedKeyPattern.FindStringSubmatch(key.Value); match != nil && key.Style == 0 {
+	// A key that touches the comma, as in {password: a,b:c}, is more probably the rest of a value.
+	touchesComma := index > 0 && strings.HasSuffix(x.getTextBetween(e.Content[index-1], key), ",\n")
+	if match := joinedKeyPattern.FindStringSubmatch(key.Value); match != nil && key.Style == 0 && !touchesComma {
 		return e.withNode(key).errorf("a space must follow the colon after %q", match[1])
 	}
 	if index == 0 { // The first key continues no value.
@@ -30,9 +32,12 @@ func (x *expander) checkFlowEntry(e element, index int) error {
 	return e.withNode(key).errorf("a comma ends the value of %q inside braces; put the whole value in quotes, or a colon after the next key", e.Content[index-2].Value)
 }
 
-// hasSeparator reports whether a colon follows key, outside its quotes and outside comments.
+// hasSeparator reports whether a colon follows key, outside its text and outside comments.
 func (x *expander) hasSeparator(key, value *yaml.Node) bool {
 	text := quotedKeyPattern.ReplaceAllString(x.getTextBetween(key, value), "")
+	if key.Style == 0 {
+		text = strings.TrimPrefix(text, key.Value) // The parser keeps a colon before a comma or a brace in the key.
+	}
 	return separatorPattern.MatchString(commentPattern.ReplaceAllString(text, ""))
 }
 

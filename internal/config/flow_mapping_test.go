@@ -12,6 +12,7 @@ func TestCommaInsideBracesDropsNoValue(t *testing.T) {
 		"{a: b@x.example, secret@x.example}", "{a: b,secret, c: d}", "{c: é, a: 10:00,11:00}", "{a: b, secret, secret}", "{a: b,\n  secret\n  }",
 		"{a: b, ${HOME}}", `{a: "b", "secret"}`, "{a: https://b.example, https://secret.example}",
 		`{a: "Re: b", "Re: secret"}`, `{a: 'b', 'it''s: secret'}`, `{a: "b", "label:secret"}`, "{a: b, secret # c: d\n}",
+		"{a: b,secret:c}", "{a: Re:,secret:}", "{a: b, secret:, c: d}",
 	} {
 		_, err := parseDocument("f.yaml", []byte("query: "+mapping))
 		require.ErrorContains(t, err, `query: a comma ends the value of "a" inside braces`, mapping)

@@ -166,3 +166,15 @@ func TestRecordFilesThatDifferInCaseGetDistinctNames(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "mail-2", spec.Sources[1]["name"])
 }
+
+func TestRecordsFileWithARowWithoutATimeDeclaresItsPosition(t *testing.T) {
+	directory := t.TempDir()
+	writeFile(t, directory, "a.jsonl", `{"time":"2024-03-01"}`+"\n"+`{"note":"undated"}`)
+	writeFile(t, directory, "b.jsonl", `{"time":"2024-03-01"}`)
+	spec, err := BuildRecordsSpec(directory)
+	require.NoError(t, err)
+	federation, err := spec.Resolve()
+	require.NoError(t, err)
+	assert.Equal(t, "first", federation.Sources[0].Engine["null_keys"])
+	assert.NotContains(t, federation.Sources[1].Engine, "null_keys")
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/sim/recordfile"
@@ -42,9 +43,11 @@ func BuildRecordsSpec(recordsPath string) (*Spec, error) {
 		}
 		name := buildSourceName(path, usedNames)
 		usedNames[strings.ToLower(name)] = true
-		spec.Sources = append(spec.Sources, Settings{
-			"name": name, "records_file": path, "engine": map[string]any{"max_row_bytes": maxRowBytes, "count": true},
-		})
+		engineSettings := map[string]any{"max_row_bytes": maxRowBytes, "count": true}
+		if slices.ContainsFunc(rows, func(row recordfile.Row) bool { return !row.HasTime }) {
+			engineSettings["null_keys"] = "first"
+		}
+		spec.Sources = append(spec.Sources, Settings{"name": name, "records_file": path, "engine": engineSettings})
 	}
 	for index, names := range fieldNames {
 		pushdownByField := map[string]string{}

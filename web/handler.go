@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 	"time"
@@ -74,7 +75,7 @@ type handler struct {
 }
 
 // NewHandler returns a handler that serves the page at "/" and its files under "/assets/VERSION/".
-// Any other path gets 404, and any method other than GET and HEAD gets 405.
+// It redirects a bookmark that has lost its "#". Any other path gets 404, and any method other than GET and HEAD gets 405.
 func NewHandler() http.Handler {
 	h, err := loadHandler()
 	if err != nil {
@@ -121,9 +122,22 @@ func (h *handler) findFile(urlPath string) (found *file, isImmutable bool) {
 	return h.assets[name], version == h.version
 }
 
+// recoverFragment returns the fragment of a bookmark whose "#" was escaped or replaced by "?".
+func recoverFragment(address *url.URL) (fragment string, isBookmark bool) {
+	if parameters := address.Query(); address.Path == "/" && (parameters.Has("page_token") || parameters.Has("view")) {
+		return address.RawQuery, true
+	}
+	return strings.CutPrefix(address.EscapedPath(), "/%23")
+}
+
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	maps.Copy(header, securityHeaders)
+	if fragment, isBookmark := recoverFragment(request.URL); isBookmark {
+		header.Set("Location", "/#"+fragment)
+		writer.WriteHeader(http.StatusSeeOther)
+		return
+	}
 	found, isImmutable := h.findFile(request.URL.Path)
 	if found == nil {
 		http.NotFound(writer, request)

@@ -92,7 +92,7 @@ func (r *route) serve(x *exchange) error {
 
 func (r *route) checkTarget(x *exchange) error {
 	method, path := x.request.Method, x.request.URL.Path
-	if r == x.server.webRoute && path != "/" && !strings.HasPrefix(path, "/assets/") {
+	if r == x.server.webRoute && path != "/" && !strings.HasPrefix(path, "/assets/") && !strings.HasPrefix(path, "/#") {
 		return api.NewProblem(api.CodeNotFound, "no endpoint has the path %.100q; /openapi.json lists them", path)
 	}
 	if method == r.method || method == http.MethodHead && r.method == http.MethodGet {

@@ -82,7 +82,7 @@ func parseSearchReply(ctx context.Context, response *http.Response, limits reply
 	if limits.hasRowCursors {
 		overheadBudget += limits.maxRowCount * limits.maxCursorBytes * maxCursorExpansion
 	}
-	maxBytes := int64(limits.maxRowCount)*int64(limits.maxRowBytes) + int64(limits.oversizedRowBytes) + 2*int64(overheadBudget)
+	maxBytes := int64(limits.maxRowCount)*int64(max(limits.maxRowBytes, limits.oversizedRowBytes)) + 2*int64(overheadBudget)
 	if err := p.body.open(ctx, response, maxBytes, &limits); err != nil {
 		return searchReply{}, err
 	}

@@ -292,3 +292,13 @@ func BenchmarkParseSearchReply(b *testing.B) {
 		}
 	}
 }
+
+func TestEveryRowOfAReplyMayBeOversized(t *testing.T) {
+	const rowCount, maxRowBytes = 12, 64 << 10
+	row := `{"id":"` + strings.Repeat("x", (oversizedRowFactor-1)*maxRowBytes) + `"}`
+	body := `{"rows":[` + strings.Repeat(row+",", rowCount-1) + row + `],"next_cursor":null}`
+	limits := replyLimits{maxRowCount: rowCount, maxRowBytes: maxRowBytes, oversizedRowBytes: oversizedRowFactor * maxRowBytes}
+	rows, _, err := parseRows(t, strings.NewReader(body), "", limits)
+	require.NoError(t, err)
+	assert.Len(t, rows, rowCount)
+}

@@ -2,7 +2,6 @@ package imap
 
 import (
 	"cmp"
-	"fmt"
 	"runtime"
 
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -60,12 +59,7 @@ func (d *download) startTasks() error {
 
 func (d *download) runTask(task parseTask) (err error) {
 	defer d.releaseItems(task.items)
-	defer func() {
-		// The value may hold row content.
-		if recovered := recover(); recovered != nil {
-			err = fmt.Errorf("parsing a message panicked with a value of type %T", recovered)
-		}
-	}()
+	defer source.RecoverPanic(&err)
 	return task.parse(task.message, task.items)
 }
 

@@ -71,6 +71,7 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 	group.SetLimit(draft.owner.admission.PipelineDepth)
 	for index, attachment := range draft.attachments {
 		group.Go(func() (err error) {
+			defer source.RecoverPanic(&err)
 			err = httpsource.RetryRowRequest(ctx, func() (err error) {
 				results[index], err = r.readAttachment(ctx, draft, attachment)
 				return err

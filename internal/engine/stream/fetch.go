@@ -3,7 +3,6 @@ package stream
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strconv"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -68,13 +67,8 @@ type Reply struct {
 // Release returns the memory of a reply that is not used, such as one that lost a hedge.
 func (r *Reply) Release() { r.account.Release(r.byteCount) }
 
-// RecoverPanic is deferred to turn a panic into *err, so that a reply that trips a parser fails one page and not
-// the node. The panic's value may hold row content, so only its type is reported.
-func RecoverPanic(err *error) {
-	if cause := recover(); cause != nil {
-		*err = fmt.Errorf("panic of type %T while reading a source", cause)
-	}
-}
+// RecoverPanic is source.RecoverPanic. It is a variable, because recover has no effect behind a wrapper.
+var RecoverPanic = source.RecoverPanic
 
 // fetch is the scheduler.Task of one request of a call.
 type fetch struct {

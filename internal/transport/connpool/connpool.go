@@ -113,9 +113,10 @@ func Use[C Connection, R any](ctx context.Context, pool *Pool[C], operation func
 	operationContext, cancelOperation := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		defer cancelOperation()
-		result, operationErr = operation(operationContext, resource.Connection.(C))
 		// The failure of an operation that was interrupted says nothing about the other connections.
-		pool.release(resource, cmp.Or(operationContext.Err(), operationErr))
+		defer func() { pool.release(resource, cmp.Or(operationContext.Err(), operationErr)) }()
+		defer source.RecoverPanic(&operationErr)
+		result, operationErr = operation(operationContext, resource.Connection.(C))
 	}()
 	select {
 	case <-operationContext.Done():

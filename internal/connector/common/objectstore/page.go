@@ -285,8 +285,9 @@ func (o *operation) yieldEntries(ctx context.Context, depth int, yield func(*sou
 	return nil
 }
 
-func (o *operation) completeEntry(ctx context.Context, current *entry) error {
-	err := o.downloader.RetryRead(ctx, func() error {
+func (o *operation) completeEntry(ctx context.Context, current *entry) (err error) {
+	defer source.RecoverPanic(&err)
+	err = o.downloader.RetryRead(ctx, func() error {
 		if current.lookup != nil {
 			return o.readLocatedEntry(ctx, current)
 		}

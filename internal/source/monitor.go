@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 )
 
 // Monitor is the scheduler's view of one call of a connector. The context of such a call has no deadline: the scheduler
@@ -60,6 +61,13 @@ func AcquireLocally(ctx context.Context, resource *semaphore.Weighted, weight in
 		return Errorf(api.SourceTimeout, "no reply in time")
 	}
 	return nil
+}
+
+// NewGuard is match.NewGuard for a call of a connector. The matching of a long text does not count as the source's silence.
+func NewGuard(ctx context.Context, memory match.Memory) *match.Guard {
+	guard := match.NewGuard(ctx, memory)
+	guard.RecordProgress = GetMonitor(ctx).RecordProgress
+	return guard
 }
 
 type nopMonitor struct{}

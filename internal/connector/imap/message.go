@@ -15,7 +15,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -268,7 +267,7 @@ func (o *operation) appendMembers(
 	members = append(members, rowfit.Member{Name: api.UIDValidityField, Values: []string{uidValidity}, IsNumber: true})
 	otherParties := parsed.root.ListOtherParties(content.Text)
 	members = append(parsed.root.AppendHeaderMembers(members), otherParties.ListMembers(email.FieldOtherParties)...)
-	members = append(members, content.ListMembers(residual, match.NewGuard(o.ctx, o.memory))...)
+	members = append(members, content.ListMembers(residual, source.NewGuard(o.ctx, o.memory))...)
 	if o.layout.hasFolders {
 		_, folderNames := built.describeFolder()
 		members = append(members, rowfit.Member{Name: fieldFolder, Values: folderNames, IsScalar: true}, built.owner.getCustodian())

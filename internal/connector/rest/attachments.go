@@ -84,7 +84,7 @@ func (r *rowReader) addAttachments(ctx context.Context, draft *rowDraft) (reserv
 			if err != nil {
 				return err
 			}
-			guard := match.NewGuard(ctx, r.extractor.Memory)
+			guard := source.NewGuard(ctx, r.extractor.Memory)
 			matchedNames[index] = r.reduceTexts(guard, &results[index], &readings[index], draft.owner.capabilities.MaxRowBytes)
 			if err := getGuardError(ctx, guard); err != nil {
 				return err

@@ -91,7 +91,7 @@ func (m Member) AddReadings(readings *match.Readings, filter query.Filter) {
 		readings.AddWrappedAddresses(m.Name, m.Values)
 	}
 	if m.IsText && m.countBytes() > match.PassageBytes { // A shorter text is not cut.
-		readings.AddAbsentPatterns(m.Name, m.splitAtBoundaries().Values, filter)
+		readings.AddAbsentPatterns(m.Guard, m.Name, m.splitAtBoundaries().Values, filter)
 	}
 	if m.isPlainWindow != nil && len(m.Values) > 0 && filter.Kind != query.KindTrue {
 		readings.AddBoundaries(m.Name, m.boundaries, filter)

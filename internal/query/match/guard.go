@@ -1,6 +1,9 @@
 package match
 
-import "context"
+import (
+	"bytes"
+	"context"
+)
 
 const (
 	// latticeBytesPerAlternative is the memory of matching a window, in all the forms that its predicates compare.
@@ -19,9 +22,13 @@ type Memory interface {
 // an error, the results are supersets that depend on the load, and must be discarded. It is not safe for concurrent
 // use. The nil Guard allows everything.
 type Guard struct {
-	ctx    context.Context
-	memory Memory
-	err    error
+	// RecordProgress, unless nil, is called whenever another WindowBytes have been matched.
+	RecordProgress func()
+
+	ctx            context.Context
+	memory         Memory
+	err            error
+	uncheckedBytes int
 }
 
 // NewGuard returns a Guard for the texts of one row.
@@ -33,6 +40,32 @@ func (g *Guard) Err() error {
 		return nil
 	}
 	return g.err
+}
+
+// admitBytes counts byteCount bytes that are about to be matched, and reports whether g still has no error.
+func (g *Guard) admitBytes(byteCount int) bool {
+	if g == nil {
+		return true
+	}
+	if g.uncheckedBytes += byteCount; g.uncheckedBytes >= WindowBytes && g.err == nil {
+		if g.uncheckedBytes, g.err = 0, g.ctx.Err(); g.RecordProgress != nil {
+			g.RecordProgress()
+		}
+	}
+	return g.err == nil
+}
+
+// guardedReader ends once its guard has an error.
+type guardedReader struct {
+	text  *bytes.Reader
+	guard *Guard
+}
+
+func (r guardedReader) ReadRune() (character rune, byteCount int, err error) {
+	if character, byteCount, err = r.text.ReadRune(); !r.guard.admitBytes(byteCount) {
+		return 0, 0, r.guard.err
+	}
+	return character, byteCount, err
 }
 
 // runWindow calls matchWindow unless g has an error, and reports whether it did.

@@ -111,7 +111,7 @@ func appendPredicates(predicates []query.Filter, filter query.Filter, field stri
 func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string) []reading.Alternative) bool {
 	f.alternativeCount, f.exceedsLimit = 0, false
 	for _, index := range f.regexIndexes {
-		if findRegexMatch(f.predicates[index].Predicate, text.Value) != nil {
+		if findRegexMatch(f.Guard, f.predicates[index].Predicate, text.Value) != nil {
 			return true
 		}
 	}
@@ -239,7 +239,7 @@ func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(st
 			window := cutWindow(text, start, end, &stepBytes, findAlternatives)
 			end = start + len(window.Value)
 			f.alternativeCount += len(window.Alternatives)
-			f.exceedsLimit = hasExcessAlternatives(window) || f.alternativeCount > maxAlternativeCount ||
+			f.exceedsLimit = hasExcessAlternatives(window) || f.alternativeCount > maxAlternativeCount || !f.Guard.admitBytes(len(window.Value)) ||
 				!f.Guard.runWindow(len(window.Alternatives), func() {
 					if isDone = !yield(window) || end == len(text.Value); !isDone {
 						start += f.findOverlap(window, findExit(text, end)-start)

@@ -131,14 +131,19 @@ func findRequiredLiteral(parsed *syntax.Regexp) (longest string) {
 
 // findMatch returns the offsets of the start and the end of a match in text, or nil. It overwrites buffer.
 func (r *regex) findMatch(text []byte, buffer *[]byte) []int {
+	return r.findGuardedMatch(nil, text, buffer)
+}
+
+// findGuardedMatch is findMatch under guard.
+func (r *regex) findGuardedMatch(guard *Guard, text []byte, buffer *[]byte) []int {
 	if !r.mayContainLiteral(text, buffer) {
 		return nil
 	}
 	if r.minLength == 0 {
-		return r.expression.FindIndex(text)
+		return r.findIndex(guard, text)
 	}
 	// Every run of minLength bytes covers one of the tested offsets.
-	for offset := r.minLength - 1; offset < len(text); offset += r.minLength {
+	for offset := r.minLength - 1; offset < len(text) && guard.Err() == nil; offset += r.minLength {
 		if !r.alphabet[text[offset]] {
 			continue
 		}
@@ -149,11 +154,23 @@ func (r *regex) findMatch(text []byte, buffer *[]byte) []int {
 		}
 		// No match can include the byte on either side, which is what \b, ^ and $ test. Alone it may be invalid UTF-8.
 		start, end = max(start-1, 0), min(end+1, len(text))
-		if bounds := r.expression.FindIndex(text[start:end]); bounds != nil {
+		if bounds := r.findIndex(guard, text[start:end]); bounds != nil {
 			return []int{start + bounds[0], start + bounds[1]}
 		}
 	}
 	return nil
+}
+
+// findIndex reads a long text through a reader, since package regexp cannot be interrupted otherwise.
+func (r *regex) findIndex(guard *Guard, text []byte) []int {
+	switch {
+	case guard != nil && len(text) > WindowBytes:
+		return r.expression.FindReaderIndex(guardedReader{bytes.NewReader(text), guard})
+	case guard.admitBytes(len(text)):
+		return r.expression.FindIndex(text)
+	default:
+		return nil
+	}
 }
 
 // findRun returns the bounds of the bytes of the alphabet around offset.
@@ -241,8 +258,11 @@ func (n *regexNode) matchesNormalized(text []byte, state *evaluation) bool {
 }
 
 // findRegexMatch returns the bounds of a match in text of predicate, a query.OpRegex, or nil.
-func findRegexMatch(predicate *query.Predicate, text string) []int {
-	return getRegex(predicate.Value).findMatch([]byte(text), new([]byte))
+func findRegexMatch(guard *Guard, predicate *query.Predicate, text string) []int {
+	if !guard.admitBytes(len(text)) {
+		return nil
+	}
+	return getRegex(predicate.Value).findGuardedMatch(guard, []byte(text), new([]byte))
 }
 
 // listRegexPassages is ListPassages for the certain matches of expressions. It reads each value whole, since a match has no
@@ -250,12 +270,12 @@ func findRegexMatch(predicate *query.Predicate, text string) []int {
 func (f *PassageFinder) listRegexPassages(values []string, mayCut bool) (passages []string) {
 	for _, index := range f.regexIndexes {
 		for _, value := range values {
-			bounds := findRegexMatch(f.predicates[index].Predicate, value)
+			bounds := findRegexMatch(f.Guard, f.predicates[index].Predicate, value)
 			if bounds == nil {
 				continue
 			}
 			if mayCut {
-				value = cutRegexPassage(f.predicates[index].Predicate, value, bounds)
+				value = cutRegexPassage(f.Guard, f.predicates[index].Predicate, value, bounds)
 			}
 			passages, f.isFound[index] = append(passages, value), true
 			break
@@ -266,12 +286,12 @@ func (f *PassageFinder) listRegexPassages(values []string, mayCut bool) (passage
 
 // cutRegexPassage returns a part of value that predicate matches, given the bounds of a match. A long match, as that of .*word.*, gives
 // way to the first short part of it that matches too.
-func cutRegexPassage(predicate *query.Predicate, value string, bounds []int) string {
+func cutRegexPassage(guard *Guard, predicate *query.Predicate, value string, bounds []int) string {
 	cut := func(start, end int) string {
 		return value[FindWordBoundary(value, max(start, 0)):FindWordBoundary(value, end)]
 	}
 	for start := bounds[0]; bounds[1]-bounds[0] > 2*PassageBytes && start < bounds[1]; start += PassageBytes {
-		if passage := cut(start, start+2*PassageBytes); findRegexMatch(predicate, passage) != nil {
+		if passage := cut(start, start+2*PassageBytes); findRegexMatch(guard, predicate, passage) != nil {
 			return passage
 		}
 	}

@@ -18,11 +18,11 @@ func hasAnchor(predicate *query.Predicate) bool {
 }
 
 // AddAbsentPatterns records the expressions of filter with ^ or $ that none of values, the whole texts of field, matches.
-func (r *Readings) AddAbsentPatterns(field string, values []string, filter query.Filter) {
+func (r *Readings) AddAbsentPatterns(guard *Guard, field string, values []string, filter query.Filter) {
 	selected := selectPredicates(field, filter, true)
 	for _, index := range selected.regexIndexes {
 		predicate := selected.predicates[index].Predicate
-		if hasAnchor(predicate) && !slices.ContainsFunc(values, func(value string) bool { return findRegexMatch(predicate, value) != nil }) {
+		if hasAnchor(predicate) && !slices.ContainsFunc(values, func(value string) bool { return findRegexMatch(guard, predicate, value) != nil }) {
 			r.Add(Readings{field: {AbsentPatterns: []string{predicate.Value}}})
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -121,7 +120,7 @@ func (o *operation) buildRow(ctx context.Context, current *entry, fileName strin
 	defer o.extractor.Memory.Release(rowfit.EstimateMemory(textBytes))
 	ownText, attachmentText := rowfit.NewContent(email.FieldText, text), rowfit.NewContent(email.FieldAttachmentText, texts...)
 	ownText.IsScalar, ownText.MaxBytes, attachmentText.MaxBytes = true, shownTextBytes, shownTextBytes
-	ownText.Guard = match.NewGuard(ctx, o.extractor.Memory)
+	ownText.Guard = source.NewGuard(ctx, o.extractor.Memory)
 	attachmentText.Guard = ownText.Guard
 	for _, index := range attachmentText.FindMatchingValues(o.Residual) {
 		matchedNames = append(matchedNames, names[index])

@@ -21,7 +21,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
@@ -31,6 +33,7 @@ const (
 	renderedPixels = 3400
 	// maxProcessCount bounds the memory of the programs, which memory_limit does not cover.
 	maxProcessCount = 8
+	maxTableBytes   = 8 << 20
 	startTimeout    = 30 * time.Second
 )
 
@@ -99,7 +102,7 @@ func newRecognizer(languages []string) (*Recognizer, error) {
 		r.arguments, languages = append(r.arguments, "--psm", "1"), append(slices.Clip(languages), "osd")
 	}
 	for _, language := range languages {
-		r.version += fmt.Sprintf(", %s %s", language, hashModel(title, language))
+		r.version += fmt.Sprintf(", %s %s", language, tesseract.pinModel(title, language))
 	}
 	if r.renderer, err = findProgram(ctx, "pdftoppm", "-v"); err == nil {
 		r.version += ", " + r.renderer.version
@@ -109,16 +112,19 @@ func newRecognizer(languages []string) (*Recognizer, error) {
 	return r, nil
 }
 
-// hashModel returns the start of the digest of a model. title is the line that names their directory from Tesseract 5 on.
-func hashModel(title, language string) string {
+// pinModel adds a model to infoByPath, and returns the start of its digest. title is the line that names their directory from Tesseract 5 on.
+func (p *program) pinModel(title, language string) string {
 	groups := dataDirectoryPattern.FindStringSubmatch(title)
 	if groups == nil {
 		return "unknown"
 	}
-	model, err := os.ReadFile(filepath.Join(groups[1], language+".traineddata"))
-	if err != nil {
+	path := filepath.Join(groups[1], language+".traineddata")
+	info, statErr := os.Stat(path)
+	model, err := os.ReadFile(path)
+	if statErr != nil || err != nil {
 		return "unknown"
 	}
+	p.infoByPath[path] = info
 	return fmt.Sprintf("%.4x", sha256.Sum256(model))
 }
 
@@ -164,9 +170,21 @@ func (r *Recognizer) RecognizePage(ctx context.Context, document []byte, pageNum
 
 // recognize must get only a format that Tesseract knows. It would take any other input for a list of paths and URLs.
 func (r *Recognizer) recognize(ctx context.Context, image []byte) (Text, error) {
-	const maxTableBytes = 8 << 20
 	table, isComplete, err := r.tesseract.run(ctx, image, maxTableBytes, r.arguments...)
+	if err == nil && !isComplete {
+		err = r.checkBlankImage(ctx)
+	}
 	text := parseTable(string(table))
 	text.IsLegible = text.IsLegible && isComplete
 	return text, err
+}
+
+// checkBlankImage fails if Tesseract cannot read a valid image either. Its exit code is the same for a damaged image and a damaged model.
+func (r *Recognizer) checkBlankImage(ctx context.Context) error {
+	blank := "P5\n32 32\n255\n" + strings.Repeat("\xff", 32*32)
+	_, isComplete, err := r.tesseract.run(ctx, []byte(blank), maxTableBytes, r.arguments...)
+	if err == nil && !isComplete {
+		return source.Errorf(api.SourceUnreachable, "tesseract fails on every image; check its installation and its models")
+	}
+	return err
 }

@@ -22,7 +22,7 @@ func writeScript(t *testing.T, script string) *program {
 	require.NoError(t, os.WriteFile(path, []byte("#!/bin/sh\n"+script), 0o755))
 	info, err := os.Stat(path)
 	require.NoError(t, err)
-	return &program{path: path, info: info}
+	return &program{path: path, infoByPath: map[string]os.FileInfo{path: info}}
 }
 
 func TestAProgramWritesNoFileAndSeesNoSecret(t *testing.T) {
@@ -65,6 +65,48 @@ func TestNamesAMissingProgramOrLanguage(t *testing.T) {
 	require.NoError(t, err)
 	assert.False(t, recognizer.CanRenderPDF())
 	assert.Equal(t, "tesseract 9, eng unknown", recognizer.GetVersion())
+}
+
+// openScriptedRecognizer returns a Recognizer with the models eng and deu in dataDirectory, whose tesseract runs script for each image.
+func openScriptedRecognizer(t *testing.T, script string) (_ *Recognizer, dataDirectory string) {
+	dataDirectory = t.TempDir()
+	for _, language := range []string{"eng", "deu"} {
+		require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, language+".traineddata"), []byte(language), 0o600))
+	}
+	tesseract := writeScript(t, `case $1 in --*) echo 'Languages in "`+dataDirectory+`":'; echo eng deu; exit;; esac; cd "`+dataDirectory+`"; `+script)
+	require.NoError(t, os.Symlink(tesseract.path, filepath.Join(dataDirectory, "tesseract")))
+	t.Setenv("PATH", dataDirectory+":"+os.Getenv("PATH"))
+	recognizer, err := newRecognizer([]string{"eng", "deu"})
+	require.NoError(t, err)
+	return recognizer, dataDirectory
+}
+
+// Tesseract succeeds as long as one of its languages loads.
+func TestChangedModelFailsTheRecognition(t *testing.T) {
+	for name, changeModel := range map[string]func(path string) error{
+		"removed":    os.Remove,
+		"replaced":   func(path string) error { return os.WriteFile(path, []byte("another model"), 0o600) },
+		"unreadable": func(path string) error { return os.Chmod(path, 0) },
+	} {
+		recognizer, dataDirectory := openScriptedRecognizer(t, "exit 0")
+		_, err := recognizer.RecognizeImage(t.Context(), nil)
+		require.NoError(t, err)
+		require.NoError(t, changeModel(filepath.Join(dataDirectory, "deu.traineddata")))
+		_, err = recognizer.RecognizeImage(t.Context(), nil)
+		require.ErrorContains(t, err, "deu.traineddata was replaced or removed", name)
+	}
+	recognizer, _ := openScriptedRecognizer(t, "rm deu.traineddata")
+	_, err := recognizer.RecognizeImage(t.Context(), nil)
+	require.ErrorAs(t, err, new(*source.Error), "the model was removed during the run")
+}
+
+func TestFailureOnEveryImageIsNoFaultOfTheInput(t *testing.T) {
+	for script, isError := range map[string]bool{"exit 1": true, "kill -ILL $$": true, `read -r line; [ "$line" != damaged ]`: false} {
+		recognizer, _ := openScriptedRecognizer(t, script)
+		text, err := recognizer.RecognizeImage(t.Context(), []byte("damaged\n"))
+		assert.False(t, text.IsLegible, script)
+		assert.Equal(t, isError, err != nil, "%s: %v", script, err)
+	}
 }
 
 func TestCountsOnlyThePagesOfImages(t *testing.T) {

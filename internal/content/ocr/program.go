@@ -35,7 +35,8 @@ var errNotOnPath = errors.New("is not on PATH")
 // program is an executable file as it was when it was found.
 type program struct {
 	path, version string
-	info          os.FileInfo
+	// infoByPath describes that file and the models that it loads.
+	infoByPath map[string]os.FileInfo
 }
 
 func findProgram(ctx context.Context, name, versionFlag string) (*program, error) {
@@ -43,8 +44,8 @@ func findProgram(ctx context.Context, name, versionFlag string) (*program, error
 	if err != nil {
 		return nil, fmt.Errorf("%s %w", name, errNotOnPath)
 	}
-	p := &program{path: path}
-	if p.info, err = os.Stat(path); err != nil {
+	p := &program{path: path, infoByPath: map[string]os.FileInfo{}}
+	if p.infoByPath[path], err = os.Stat(path); err != nil {
 		return nil, err
 	}
 	description, err := p.readDescription(ctx, versionFlag)
@@ -80,9 +81,8 @@ func (p *program) readDescription(ctx context.Context, flag string) (string, err
 func (p *program) run(
 	ctx context.Context, input []byte, maxBytes int, arguments ...string,
 ) (output []byte, isComplete bool, _ error) {
-	name := filepath.Base(p.path)
-	if info, err := os.Stat(p.path); err != nil || !info.ModTime().Equal(p.info.ModTime()) || info.Size() != p.info.Size() {
-		return nil, false, source.Errorf(api.SourceUnreachable, "%s was replaced or removed; restart the gateway", name)
+	if err := p.checkFiles(); err != nil {
+		return nil, false, err
 	}
 	command, buffer := p.buildCommand(ctx, arguments...), &boundedBuffer{maxBytes: maxBytes}
 	command.Stdin, command.Stdout = bytes.NewReader(input), buffer
@@ -91,9 +91,23 @@ func (p *program) run(
 		return nil, false, ctx.Err()
 	}
 	if err != nil && !isCausedByInput(command.ProcessState) {
-		return nil, false, source.Errorf(api.SourceUnreachable, "%s did not run to its end: %v", name, err)
+		return nil, false, source.Errorf(api.SourceUnreachable, "%s did not run to its end: %v", filepath.Base(p.path), err)
+	}
+	if err := p.checkFiles(); err != nil {
+		return nil, false, err
 	}
 	return buffer.data, err == nil, nil
+}
+
+// checkFiles fails if a file of infoByPath has changed. Tesseract succeeds without a model as long as another one loads.
+func (p *program) checkFiles() error {
+	for path, expected := range p.infoByPath {
+		info, err := os.Stat(path)
+		if err != nil || !info.ModTime().Equal(expected.ModTime()) || info.Size() != expected.Size() || info.Mode() != expected.Mode() {
+			return source.Errorf(api.SourceUnreachable, "%s was replaced or removed; restart the gateway", filepath.Base(path))
+		}
+	}
+	return nil
 }
 
 func isCausedByInput(state *os.ProcessState) bool {

@@ -56,7 +56,7 @@ func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 	r.readsBody = r.readsAttachments || slices.ContainsFunc(fields, func(name string) bool { return slices.Contains(bodyFields, name) })
 	r.readsJournalReports = slices.ContainsFunc(fields, isOtherPartiesField)
 	r.extractor = extract.New(r.account)
-	r.extractor.OCR = c.recognizer
+	r.extractor.OCR, r.extractor.RuleRevision = c.recognizer, pageRequest.RuleRevision
 	r.applyFileMemory()
 	r.memory = r.extractor.Memory
 	if r.Residual.Kind != query.KindTrue {

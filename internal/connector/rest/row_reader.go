@@ -32,7 +32,7 @@ type rowReader struct {
 func (c *connector) newRowReader(request source.PageRequest) *rowReader {
 	readsAttachments := email.ReadsAttachments(request.Residual)
 	extractor := extract.New(request.Memory)
-	extractor.OCR = c.recognizer
+	extractor.OCR, extractor.RuleRevision = c.recognizer, request.RuleRevision
 	fileMemory := c.environment.SelectFileMemory(&request)
 	extractor.SetFileMemory(fileMemory.Limit.MaxFileMemoryBytes, fileMemory.Available.MaxFileMemoryBytes, fileMemory.NewShortageError)
 	return &rowReader{

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
@@ -79,6 +80,33 @@ func TestWithheldFileMatchesEveryDateRange(t *testing.T) {
 		return isDenied
 	})
 	conformance.CheckSearches(t, newSubject(t, bucket, "").OpenConnector(t), map[string]string{"time<2007-01-01": "a.eml g.pdf"})
+}
+
+func TestMediaFileThatFailsADateRangeIsUnread(t *testing.T) {
+	photo := append([]byte("\x89PNG\r\n\x1a\n"), make([]byte, 100)...)
+	connector := newSubject(t, startBucket(t, map[string][]byte{
+		"a.jpg": photo, "b.mp3": {0}, "c.mov": {0}, "d": photo, "e.zip": filesample.BuildZIP("a.png", string(photo)),
+		"f.zip":  filesample.BuildZIP("a.png", string(photo), "b.docx", "PK\x03\x04"),
+		"g.eml":  filesample.BuildMail("From: a@example.com\r\nDate: 5 Mar 2010 10:00:00 +0000\r\n", "zebra", "a.png", photo),
+		"h.docx": filesample.BuildOffice("word/document.xml", "<w:p><w:t>zebra</w:t></w:p>", "word/media/image1.png", string(photo)),
+	}), "").OpenConnector(t)
+	listUnreadIDs := func(text string, revision source.RuleRevision) (ids []string) {
+		request := conformance.NewRequest(t, connector, text)
+		request.RuleRevision = revision
+		matcher := match.Compile(request.Residual)
+		for _, row := range conformance.ReadRows(t, connector, request) {
+			require.False(t, matcher.Match(&row.Record))
+			if len(matcher.ListUnreadReasons(&row.Record)) > 0 {
+				ids = append(ids, string(row.ID))
+			}
+		}
+		return ids
+	}
+	for _, text := range []string{"time<2000-01-01", "time<2000-01-01 okapi"} {
+		assert.Equal(t, strings.Fields("a.jpg b.mp3 c.mov d e.zip f.zip"), listUnreadIDs(text, source.RuleRevisionCurrent), text)
+		assert.Equal(t, []string{"f.zip"}, listUnreadIDs(text, source.RuleRevisionFormat6), text)
+	}
+	assert.Equal(t, []string{"b.mp3"}, listUnreadIDs("time<2000-01-01 extension:mp3", source.RuleRevisionCurrent))
 }
 
 func TestRequesterPaysBucket(t *testing.T) {

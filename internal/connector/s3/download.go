@@ -63,11 +63,13 @@ func (r *refusal) mayBeAboutObject() bool {
 		r.failure.Code != api.SourceTimeout
 }
 
-// isSubstitute reports whether a download with status 200 is a proxy's web page, or empty, in place of listed.
-func isSubstitute(received *download, listed *object) bool {
+// isSubstitute reports whether a download with status 200 is something else than listed, such as a proxy's error. A walk of
+// source.RuleRevisionFormat6 recognizes only a web page and an empty body.
+func isSubstitute(received *download, listed *object, revision source.RuleRevision) bool {
 	hasVersion := received.header.Get("ETag") != "" || received.header.Get("Last-Modified") != ""
 	isPage := strings.HasPrefix(strings.ToLower(received.MediaType), "text/html")
-	return listed.Origin != nil && !hasVersion && int64(len(received.Content)) != listed.Size && (isPage || len(received.Content) == 0)
+	return listed.Origin != nil && !hasVersion && int64(len(received.Content)) != listed.Size &&
+		(revision != source.RuleRevisionFormat6 || isPage || len(received.Content) == 0)
 }
 
 // isAuthorized reports whether the store has checked the credentials before it refused.
@@ -204,7 +206,7 @@ func (d *downloader) downloadObject(ctx context.Context, listed *object) (*downl
 		return received, nil, nil
 	case err == nil && isUnframed && int64(len(received.Content)) < listed.Size:
 		err = httpsource.ClassifyReadError(io.ErrUnexpectedEOF)
-	case err == nil && isSubstitute(received, listed):
+	case err == nil && isSubstitute(received, listed, d.limits.RuleRevision):
 		received.Memory.Release()
 		failure := source.Errorf(api.SourceInvalidResponse, "the reply to a download has status 200, but is not the listed object")
 		return nil, &refusal{status: http.StatusForbidden, failure: failure}, nil

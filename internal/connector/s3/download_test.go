@@ -63,6 +63,32 @@ func TestObjectThatAProxyBlocksIsWithheld(t *testing.T) {
 	})
 }
 
+func TestErrorWithStatus200IsNotSearchedAsTheObject(t *testing.T) {
+	t.Parallel()
+	const xmlError = "<Error><Code>InternalError</Code></Error>"
+	repliesByKey := map[string]struct{ mediaType, body string }{
+		"a.txt": {"application/xml", xmlError}, "b.xml": {"text/xml", xmlError}, "c.txt": {"application/json", `{"error": "busy"}`},
+		"d.txt": {"text/plain", "Service unavailable"}, "unversioned.txt": {"text/plain", "otter"},
+	}
+	bucket := startBucket(t, map[string][]byte{"readable": []byte("zebra")})
+	for key := range repliesByKey {
+		bucket.Put(key, []byte("zebra"))
+	}
+	intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
+		reply, isReplaced := repliesByKey[strings.TrimPrefix(request.URL.Path, "/records/")]
+		if isReplaced {
+			writer.Header().Set("Content-Type", reply.mediaType)
+			_, _ = io.WriteString(writer, reply.body)
+		}
+		return isReplaced
+	})
+	connector := newSubject(t, bucket, "").OpenConnector(t)
+	conformance.CheckSearches(t, connector, map[string]string{"zebra": "a.txt b.xml c.txt d.txt readable"})
+	request := conformance.NewRequest(t, connector, "zebra")
+	request.RuleRevision = source.RuleRevisionFormat6
+	assert.Equal(t, []string{"readable"}, conformance.ListIDs(conformance.ListMatches(t, connector, request)))
+}
+
 func TestATransientRefusalLosesNoMatch(t *testing.T) {
 	for code, status := range map[string]int{
 		"AccessDenied": 403, "NoSuchKey": 404, "": 400, "BadRequest": 400, "InvalidRequest": 400, "RequestTimeout": 400,
@@ -118,6 +144,8 @@ func TestSearchesAnObjectThatTheStoreDecompresses(t *testing.T) {
 	intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
 		wordCount, isObject := map[string]int{"/records/bomb": 100_000, "/records/long": 1000, "/records/short": 1}[request.URL.Path]
 		if isObject {
+			// Google Cloud Storage omits ETag and Content-Length from such a reply, but not this header.
+			writer.Header().Set("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT")
 			writer.(http.Flusher).Flush()
 			_, _ = io.WriteString(writer, strings.Repeat("filler ", wordCount)+"zebra")
 		}

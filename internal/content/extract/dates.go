@@ -31,13 +31,16 @@ func (x *extraction) addDate(date time.Time) {
 }
 
 // datelessReasons are those of a part whose dates have been read, or whose format gives none.
-var datelessReasons = []Reason{
-	ReasonPicture, ReasonScanned, ReasonUnknownCharset, Reason(pdf.FaultUnmapped), "image", "audio", "video",
-}
+var datelessReasons = []Reason{ReasonPicture, ReasonScanned, ReasonUnknownCharset, Reason(pdf.FaultUnmapped)}
 
-// AddMissingDateReason sets MissingDateReason, unless that is set or a part that is unsearchable for reason hides no date.
+// IsMedia reports whether r is the reason of an image, an audio file or a video.
+func (r Reason) IsMedia() bool { return r == ReasonImage || r == "audio" || r == "video" }
+
+// AddMissingDateReason sets MissingDateReason, unless a part that is unsearchable for reason hides no date. It keeps the first
+// reason, except that any other replaces that of a media file.
 func (r *Result) AddMissingDateReason(reason Reason) {
-	if r.MissingDateReason == "" && !slices.Contains(datelessReasons, reason) {
+	isReplaceable := r.MissingDateReason == "" || r.MissingDateReason.IsMedia() && !reason.IsMedia()
+	if isReplaceable && !slices.Contains(datelessReasons, reason) {
 		r.MissingDateReason = reason
 	}
 }

@@ -90,6 +90,8 @@ type Extractor struct {
 	document *Document
 	// OCR, unless nil, reads images and scanned pages.
 	OCR *ocr.Recognizer
+	// RuleRevision is that of the walk.
+	RuleRevision source.RuleRevision
 
 	// missingBytes is the part of MaxFileMemoryBytes that this node lacks. A file that needs any of it fails with newShortageError.
 	missingBytes     int

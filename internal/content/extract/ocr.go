@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedsearch/fedsearch/internal/content/ocr"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // ocrExtensions holds the images of reasonByExtension that package ocr reads.
@@ -24,7 +25,12 @@ func (x *extraction) takeOCRPages(pageCount int) bool {
 	return true
 }
 
-// readImage adds the text of an image. It lists one without legible text, which may be a photo of handwriting.
+// trustsOCR reports whether a file with legible text counts as searched. OCR can misread a word, or omit a line, at any confidence.
+func (x *extraction) trustsOCR() bool {
+	return x.extractor.OCR != nil && x.extractor.RuleRevision == source.RuleRevisionFormat6
+}
+
+// readImage adds the text of an image, and lists it.
 func (x *extraction) readImage(content []byte) error {
 	if x.extractor.OCR == nil || !x.takeOCRPages(ocr.CountPages(content)) {
 		return partError{ReasonImage}
@@ -33,7 +39,7 @@ func (x *extraction) readImage(content []byte) error {
 	if err != nil {
 		return err
 	}
-	if !text.IsLegible {
+	if !text.IsLegible || !x.trustsOCR() {
 		x.addReason(ReasonImage)
 	}
 	return x.writeReadings(&x.part.body, text.Text)
@@ -48,7 +54,7 @@ func (s pdfSink) DeferScannedPage(pageNumber int) bool {
 	return true
 }
 
-// readScannedPages adds the text of these pages of a PDF after its own. It lists the file unless each is legible.
+// readScannedPages adds the text of these pages of a PDF after its own, and lists the file.
 func (x *extraction) readScannedPages(document []byte, pageNumbers []int) error {
 	texts := make([]ocr.Text, len(pageNumbers))
 	group, ctx := errgroup.WithContext(x.ctx)
@@ -60,7 +66,7 @@ func (x *extraction) readScannedPages(document []byte, pageNumbers []int) error 
 	}
 	err := group.Wait()
 	for index := 0; index < len(texts) && err == nil; index++ {
-		if !texts[index].IsLegible {
+		if !texts[index].IsLegible || !x.trustsOCR() {
 			x.addReason(ReasonScanned)
 		}
 		err = cmp.Or(x.writeSeparator(&x.part.body, "\n"), x.writeReadings(&x.part.body, texts[index].Text))
@@ -68,10 +74,9 @@ func (x *extraction) readScannedPages(document []byte, pageNumbers []int) error 
 	return err
 }
 
-// addLargePicture records that a package has a picture of the size of a page. With OCR, each picture is read or listed
-// as a part of its own.
+// addLargePicture records that a package has a picture of the size of a page.
 func (x *extraction) addLargePicture() {
-	if x.extractor.OCR == nil {
+	if !x.trustsOCR() {
 		x.addReason(ReasonScanned)
 	}
 }

@@ -64,7 +64,10 @@ func (x *extraction) addPackageMedia(media []*zip.File, isPreview map[string]boo
 		var err error
 		switch extension, reason := getExtension(entry.Name), ClassifyName(entry.Name); {
 		case x.extractor.OCR != nil && HasOCRExtension(entry.Name):
-			err = x.addPackageFile(entry)
+			previousReason := x.result.MissingDateReason
+			if err = x.addPackageFile(entry); x.result.MissingDateReason.IsMedia() { // A picture hides no date of its document.
+				x.result.MissingDateReason = previousReason
+			}
 		case reason == "image" || extension == ".wdp" || extension == ".wmf" || extension == ".svm":
 			if !slices.Contains(x.part.reasons, ReasonScanned) {
 				x.addReason(ReasonPicture)

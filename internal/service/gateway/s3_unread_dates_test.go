@@ -13,7 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
-// serveUndatedFiles returns the entry of a bucket that was uploaded after 2020, with five files whose own dates are unknown.
+// serveUndatedFiles returns the entry of a bucket that was uploaded after 2020, with six files whose own dates are unknown.
 func serveUndatedFiles(t *testing.T) (entry string) {
 	const header, damaged = "From: a@example.com\r\nDate: 5 Mar %d 10:00:00 +0000\r\n", "%PDF-1.7\n"
 	bucket := s3mock.Start(t)
@@ -48,11 +48,11 @@ func TestFileWithUnknownDatesIsUnreadForADateRange(t *testing.T) {
 			t.Parallel()
 			node := newRoutedEngine(t, entry, hasGateway)
 			for text, expected := range map[string]struct{ matchCount, unreadCount int64 }{
-				year:                         {1, 5},
-				year + " zebra":              {1, 5},
+				year:                         {1, 6},
+				year + " zebra":              {1, 6},
 				year + " extension:eml":      {1, 2},
 				year + " unsearchable:false": {0, 0},
-				"NOT time>=2010-01-01":       {0, 5},
+				"NOT time>=2010-01-01":       {0, 6},
 				"time>=2020-01-01":           {9, 0},
 			} {
 				counts := countRows(t, node, text)
@@ -62,7 +62,7 @@ func TestFileWithUnknownDatesIsUnreadForADateRange(t *testing.T) {
 				}
 			}
 			exported, _ := exportUnreadRows(t, node, api.SearchRequest{Query: year})
-			assert.Equal(t, map[string]int64{"damaged": 2, "too large": 1, "unsupported format": 1, "other": 1}, exported.CountsByReason)
+			assert.Equal(t, map[string]int64{"damaged": 2, "image": 1, "too large": 1, "unsupported format": 1, "other": 1}, exported.CountsByReason)
 
 			node = newRoutedEngine(t, entry+"\ndocument_dates: false", hasGateway)
 			assert.Equal(t, new(int64(0)), countRows(t, node, year).UnreadRowCount)

@@ -92,7 +92,7 @@ func (o *operation) buildTimedRow(document rowfit.Document, result *extract.Resu
 			return err
 		}
 	}
-	if result.MissingDateReason == "" {
+	if result.MissingDateReason == "" || result.MissingDateReason.IsMedia() && o.RuleRevision == source.RuleRevisionFormat6 {
 		return nil
 	}
 	index := slices.IndexFunc(document.Members, func(member rowfit.Member) bool { return member.Name == query.UnsearchablePartsField })

@@ -78,11 +78,11 @@ func (r *Reader) newOperation(request source.PageRequest) *operation {
 		pushed: match.Compile(request.Filter), extractions: semaphore.NewWeighted(maxExtractionCount),
 	}
 	o.extractor = extract.New(&o.account)
-	o.extractor.OCR = r.recognizer
+	o.extractor.OCR, o.extractor.RuleRevision = r.recognizer, request.RuleRevision
 	o.fileMemory = r.environment.SelectFileMemory(&request)
 	o.extractor.SetFileMemory(o.fileMemory.Limit.MaxFileMemoryBytes, o.fileMemory.Available.MaxFileMemoryBytes, o.fileMemory.NewShortageError)
 	o.downloader = r.store.NewDownloader(DownloadLimits{
-		Memory: o.extractor.Memory, FileMemory: o.fileMemory,
+		Memory: o.extractor.Memory, FileMemory: o.fileMemory, RuleRevision: request.RuleRevision,
 		MaxFileBytes: r.GetMaxFileBytes(o.fileMemory.Limit), AvailableBytes: r.GetMaxFileBytes(o.fileMemory.Available),
 	})
 	if r.DocumentDates {

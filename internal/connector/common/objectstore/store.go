@@ -85,6 +85,7 @@ type DownloadLimits struct {
 	// An object above MaxFileBytes is too large to search. One that only exceeds AvailableBytes fails the request with
 	// FileMemory.NewShortageError.
 	MaxFileBytes, AvailableBytes int64
+	RuleRevision                 source.RuleRevision
 }
 
 // Downloader reads the objects of one reply. It is safe for concurrent use.

@@ -71,3 +71,22 @@ func TestAliasFindsWhatItsFieldFinds(t *testing.T) {
 		assert.NotEmpty(t, listMatchingIDs(t, wrapped, alias+":dana@north.example"))
 	}
 }
+
+// The position in an unordered source holds a hash of the bytes of a row.
+func TestWalkOfFormat6GetsNoDerivedAlias(t *testing.T) {
+	const stored = `{"id":"1","from":"dana@north.example","from_name":"Dana"`
+	wrapped, err := wrapConnector(t, &partyConnector{rows: []string{stored + "}"}}, "aliases: {writer: from}")
+	require.NoError(t, err)
+	for revision, expected := range map[source.RuleRevision]string{
+		source.RuleRevisionFormat6: stored + `,"writer":"dana@north.example"}`,
+		source.RuleRevisionCurrent: stored + `,"writer":"dana@north.example","writer_name":"Dana"}`,
+	} {
+		var actual string
+		_, err = wrapped.FetchPage(t.Context(), source.PageRequest{RuleRevision: revision}, func(row *source.Row) error {
+			actual = string(row.JSON)
+			return nil
+		})
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
+	}
+}

@@ -27,6 +27,8 @@ type connector struct {
 	targetByAlias map[string]string
 	// aliases is sorted, so that a row has the same bytes on every node.
 	aliases []string
+	// declaredAliases lacks the derived ones. The rows of a walk of format 6 have only these, since its positions hold hashes of rows.
+	declaredAliases []string
 }
 
 // Wrap returns inner with the constants, aliases and participants of settings, or inner itself if there are none.
@@ -40,7 +42,7 @@ func Wrap(settings *config.Source, inner source.Connector) (source.Connector, er
 	if err != nil {
 		return nil, err
 	}
-	c.aliases = slices.Sorted(maps.Keys(c.targetByAlias))
+	c.aliases, c.declaredAliases = slices.Sorted(maps.Keys(c.targetByAlias)), slices.Sorted(maps.Keys(settings.Aliases))
 	var builder record.Builder
 	builder.Reset("")
 	for _, name := range slices.Sorted(maps.Keys(settings.Constants)) {
@@ -176,7 +178,11 @@ func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, y
 	if target, isAlias := c.targetByAlias[source.TimeField]; isAlias {
 		request.RetainedFields = []string{target}
 	}
-	return c.Connector.FetchPage(ctx, request, c.extendRows(yield))
+	aliases := c.aliases
+	if request.RuleRevision == source.RuleRevisionFormat6 {
+		aliases = c.declaredAliases
+	}
+	return c.Connector.FetchPage(ctx, request, c.extendRows(aliases, yield))
 }
 
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {
@@ -192,7 +198,7 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {
 	if reader, canRead := source.As[source.RecordReader](c.Connector); canRead {
-		return reader.FetchRecord(ctx, id, c.extendRows(yield))
+		return reader.FetchRecord(ctx, id, c.extendRows(c.aliases, yield))
 	}
 	return errors.ErrUnsupported
 }
@@ -205,7 +211,7 @@ func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content
 }
 
 // extendRows returns yield for the rows of the inner connector.
-func (c *connector) extendRows(yield func(*source.Row) error) func(*source.Row) error {
+func (c *connector) extendRows(aliases []string, yield func(*source.Row) error) func(*source.Row) error {
 	if len(c.constants.Members)+len(c.aliases) == 0 {
 		return yield
 	}
@@ -223,7 +229,7 @@ func (c *connector) extendRows(yield func(*source.Row) error) func(*source.Row) 
 		for _, member := range c.constants.Members {
 			extended.SetMember(member.Name, member.Value)
 		}
-		for _, alias := range c.aliases {
+		for _, alias := range aliases {
 			value := row.GetValue(c.targetByAlias[alias])
 			switch {
 			case c.targetByAlias[alias] == query.IDField:

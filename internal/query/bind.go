@@ -52,13 +52,13 @@ func (b *binder) bindTerm(term *term) Filter {
 		return b.bindBuiltin(field, term)
 	}
 	index := b.schema.resolveName(term.field)
-	if index < 0 || term.findMismatch(b.schema[index].Type) != "" {
+	if index < 0 || term.findMismatch(term.getComparedType(b.schema[index])) != "" {
 		return Filter{Kind: KindFalse}
 	}
 	if term.regex != "" {
 		return b.bindRegex(b.schema[index], term)
 	}
-	switch field := b.schema[index]; field.Type {
+	switch field := b.schema[index]; term.getComparedType(field) {
 	case Keyword:
 		if field.Traits&TraitRowID != 0 && b.grammar != Grammar1 {
 			return b.bindID(field, term)

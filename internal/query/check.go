@@ -70,7 +70,7 @@ func (t *term) resolveField(schema Schema) (field Field, mismatch string, isKnow
 		return field, t.findBuiltinMismatch(field), true
 	}
 	if index := schema.resolveName(t.field); index >= 0 {
-		return schema[index], t.findMismatch(schema[index].Type), true
+		return schema[index], t.findMismatch(t.getComparedType(schema[index])), true
 	}
 	return Field{}, "", false
 }

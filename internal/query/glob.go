@@ -30,7 +30,11 @@ func (g Grammar) findTextGlob(text string, isQuoted bool) (glob string, mayBePun
 	}
 	text = strings.ReplaceAll(text, `\`, " ")
 	if !isQuoted {
-		return text, strings.IndexAny(text, "*?") == len(text)-1 && strings.HasSuffix(text, "?") ||
+		sentence := text
+		if g >= Grammar7 {
+			sentence = strings.TrimRight(text, ".,;:")
+		}
+		return text, strings.IndexAny(text, "*?") == len(sentence)-1 && strings.HasSuffix(sentence, "?") ||
 			!strings.Contains(text, "*") && strings.ContainsAny(text, "/=")
 	}
 	characters, wildcardCount := []byte(text), 0

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -124,7 +125,7 @@ func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
 			continue
 		}
 		if p.isNewQuery && isBrokenList(left, right, found) {
-			return p.fail(right.offset, "%s", describeBoundary(left, right))
+			return p.failBoundary(left, right)
 		}
 		if boundaryCount++; boundaryCount == 1 {
 			firstIndex = index
@@ -143,7 +144,7 @@ func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
 	isScopedList := isScoped && boundaryCount > maxScopedBoundaryCount && !mayBeSeparateTerms(run, isOnOwnLine && boundaryCount == countByBoundary[boundaryLineBreak])
 	switch {
 	case p.isNewQuery && (isLong || isScopedList):
-		return p.fail(right.offset, "%s", describeBoundary(left, right))
+		return p.failBoundary(left, right)
 	case !isScoped && boundaryCount == 1 && commaCount == 1 && isCapitalized(left) && isCapitalized(right): // Weiss, Dana
 	case len(p.notes) < maxListNoteCount:
 		p.notes = appendDistinct(p.notes, describeBoundary(left, right))
@@ -188,6 +189,28 @@ func mayBeSeparateTerms(run []conjunct, isOnOwnLine bool) bool {
 func isCapitalized(operand conjunct) bool {
 	first, _ := utf8.DecodeRuneInString(operand.terms[0].text)
 	return unicode.IsUpper(first)
+}
+
+func (p *parser) failBoundary(left, right conjunct) error {
+	return &Error{Position: utf8.RuneCountInString(p.text[:right.offset]) + 1, Message: describeBoundary(left, right), lacksOperator: true}
+}
+
+// InsertImpliedOperators returns text, the query of a stored export, with AND wherever Parse would refuse it as a pasted list.
+// Releases before Grammar7 accepted it with that meaning.
+func InsertImpliedOperators(text string) string {
+	restated := []rune(text)
+	for range MaxTerms {
+		_, err := Parse(string(restated))
+		if err == nil {
+			return string(restated)
+		}
+		queryError, isQueryError := errors.AsType[*Error](err)
+		if !isQueryError || !queryError.lacksOperator {
+			break
+		}
+		restated = slices.Insert(restated, queryError.Position-1, []rune("AND ")...)
+	}
+	return text
 }
 
 func describeBoundary(left, right conjunct) string {

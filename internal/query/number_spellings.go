@@ -38,7 +38,7 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 		texts = appendRegrouped(texts, spelling{text: separated, isPrefix: literal.isPrefix})
 	}
 	if t.grammar >= Grammar7 {
-		texts = addIndianSpellings(texts)
+		texts = addZeroCents(addIndianSpellings(texts), literal)
 	}
 	if len(texts) > 1 || isQuoted || t.field == "" {
 		return texts
@@ -54,6 +54,19 @@ func (t *term) addNumberSpellings(texts []spelling, isQuoted bool) []spelling {
 	for index, item := range items {
 		added := spelling{text: item, isPrefix: literal.isPrefix && index == len(items)-1}
 		texts = appendRegrouped(appendDistinct(texts, added), added)
+	}
+	return texts
+}
+
+// addZeroCents adds to texts the phrase with zero cents after each whole amount that a further word follows. They are a word between the two.
+func addZeroCents(texts []spelling, phrase spelling) []spelling {
+	words := strings.Fields(phrase.text)
+	for index := 0; index < len(words)-1 && len(texts) <= 2*maxRegroupedCount; index++ {
+		if parts := wideAmountPattern.FindStringSubmatch(words[index]); parts != nil && parts[2] == "" && !yearPattern.MatchString(words[index]) {
+			extended := slices.Clone(words)
+			extended[index] = parts[1] + ".00"
+			texts = appendRegrouped(texts, spelling{text: strings.Join(extended, " "), isPrefix: phrase.isPrefix})
+		}
 	}
 	return texts
 }

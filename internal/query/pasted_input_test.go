@@ -157,3 +157,17 @@ func TestQueryWithOneTermOnEachLineKeepsItsMeaning(t *testing.T) {
 		}
 	}
 }
+
+func TestRestatedQueryKeepsTheMeaningOfGrammar6(t *testing.T) {
+	for _, text := range []string{
+		"custodian:dana\nkickback\nbribe", "to:(@a @b @c @d)", "é from:@a,@b @c", "-draft\ninvoice\noverdue", strings.Repeat("wire\n", 30), "wire", "wire (",
+	} {
+		text = expandAddresses(text)
+		earlier, err := Grammar6.Parse(text)
+		if err != nil {
+			assert.Equal(t, text, InsertImpliedOperators(text))
+			continue
+		}
+		assert.Equal(t, earlier.Bind(mailSchema).String(), mustParse(t, InsertImpliedOperators(text)).Bind(mailSchema).String(), text)
+	}
+}

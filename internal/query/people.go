@@ -9,6 +9,8 @@ import (
 const (
 	// participantsField stands for every field that names people, in a source that has no field of this name.
 	participantsField = "participants"
+	// PartyDelimiters end a party of a list, or the name before its address. A comma may also lie inside a name.
+	PartyDelimiters = ";|<>()[]{}\"“”\t\r\n；、，"
 	// NameSuffix turns the name of a field of addresses into that of the field with their display names.
 	NameSuffix = "_name"
 )
@@ -54,7 +56,11 @@ func (t *term) readsParticipants(schema Schema) bool {
 	if t.texts == nil {
 		return false
 	}
-	isPhrase := strings.ContainsAny(strings.Trim(t.plainText, " ."), " .") && strings.IndexFunc(t.plainText, unicode.IsLetter) == 0
+	text := t.plainText
+	if t.grammar >= Grammar7 {
+		text = strings.TrimLeft(text, "*?.")
+	}
+	isPhrase := strings.ContainsAny(strings.Trim(text, " ."), " .") && strings.IndexFunc(text, unicode.IsLetter) == 0
 	return t.isAddress() || (isPhrase && slices.ContainsFunc(schema, func(field Field) bool {
 		return field.isDefaultText() && field.Pushdown == PushdownNone
 	}))
@@ -83,7 +89,18 @@ func (b *binder) bindToParticipants(term *term, types ...FieldType) Filter {
 // mayBeName is false for an address, and for the prefix of one: dana.*, and before Grammar7 any single word with a final *.
 func (t *term) mayBeName() bool {
 	isExcludedPrefix := t.isPrefix && !strings.Contains(t.text, " ") && (t.grammar < Grammar7 || spelling{text: t.text, isGlob: true}.endsWithSeparator())
-	return t.texts != nil && t.hasWord && !t.isKeywordOnly && !t.isAddress() && !isExcludedPrefix
+	return t.isNameProximity() || t.texts != nil && t.hasWord && !t.isKeywordOnly && !t.isAddress() && !isExcludedPrefix
+}
+
+// isNameProximity reports whether the term is a proximity that a field which names people reads as a name, as in from:"Dana Weiss"~1.
+func (t *term) isNameProximity() bool { return t.proximity != nil && t.grammar >= Grammar7 }
+
+// getComparedType returns the type as which the term reads field.
+func (t *term) getComparedType(field Field) FieldType {
+	if t.isNameProximity() && field.IsParticipant() {
+		return Text
+	}
+	return field.Type
 }
 
 // isFullName reports whether the term may be a name of several words, which no login is.
@@ -106,7 +123,7 @@ func (b *binder) bindName(index int, term *term) Filter {
 		return b.bindNameInKeyword(b.schema[index], term)
 	}
 	names := b.bindText(b.schema[nameIndex], term)
-	if b.schema[index].Type == Text {
+	if term.getComparedType(b.schema[index]) == Text {
 		return names
 	}
 	return combine(KindOr, names, b.bindText(b.schema[index], term))

@@ -115,7 +115,7 @@ func newQuotedValue(text string) value { return value{text: text, isQuoted: true
 // the login dana does not identify every Dana.
 func (b *binder) bindIdentifier(field Field, identifier *term) Filter {
 	isDisplayName := strings.HasSuffix(strings.ToLower(field.Name), NameSuffix)
-	isLogin := identifier.mayBeName() && len(splitName(identifier.plainText)) == 1
+	isLogin := identifier.mayBeName() && len(splitName(identifier.plainText)) == 1 && !strings.ContainsAny(identifier.plainText, PartyDelimiters)
 	if b.grammar < Grammar7 {
 		isLogin = isDisplayName && !strings.ContainsFunc(identifier.text, func(character rune) bool { return !isWordPart(character) })
 	} else if !field.IsParticipant() {

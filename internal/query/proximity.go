@@ -98,7 +98,7 @@ func (p *parser) joinOperands(operator proximityOperator, offset, firstTermIndex
 		return node{}, p.fail(offset, "distance exceeds the limit of %d words", MaxDistance)
 	}
 	joined := &term{selector: selector{operator: OpEqual}, literal: literal{hasWord: true, wildcardIndex: -1}, valueOffset: offset}
-	joined.proximity = &Pattern{Kind: operator.kind, Distance: operator.distance}
+	joined.grammar, joined.proximity = p.grammar, &Pattern{Kind: operator.kind, Distance: operator.distance}
 	for _, operand := range []node{left, right} {
 		pattern, err := p.convertOperand(operand, joined)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/ledger"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // A catch-up pass has three steps, and the checkpoint says which one a rerun continues.
@@ -222,7 +223,7 @@ func (e *exporter) copySecondWalk(ctx context.Context) (err error) {
 func (e *exporter) describeFirstWalk() *ledger.FirstWalk {
 	summary := *cmp.Or(e.state.Summary, new(api.ExportSummary))
 	summary.UnverifiedSources = uniteNames(summary.UnverifiedSources, e.state.UnverifiedSources)
-	first := &ledger.FirstWalk{Query: e.state.Query, Order: e.state.Order, Summary: &summary}
+	first := &ledger.FirstWalk{Query: query.InsertImpliedOperators(e.state.Query), Order: e.state.Order, Summary: &summary}
 	if e.Selection == nil { // A lookup by id has no second walk.
 		first.InfoByName = e.sourceInfoByName
 	}

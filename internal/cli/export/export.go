@@ -24,6 +24,7 @@ import (
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/ledger"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // checkpointInterval bounds the rate of fsync calls, and the work that a crash loses.
@@ -270,7 +271,7 @@ func (e *exporter) buildRequest() api.SearchRequest {
 	request := e.Request
 	request.RestartSources = nil
 	if e.state.Pass != nil {
-		request.Order = api.OrderInterleave
+		request.Query, request.Order = query.InsertImpliedOperators(request.Query), api.OrderInterleave
 	}
 	for name := range e.state.IsDropped {
 		if !slices.Contains(e.Request.RestartSources, name) {

@@ -137,6 +137,12 @@ func TestGrammar7ChangesOnlyNewQueries(t *testing.T) {
 		{`"paid 1,250,000 in cash"`, "text", "paid 12,50,000 in cash", true},
 		{"text:1,25,00,000", "text", "12500000", true},
 		{`"Rs. 12,50,000"`, "text", "Rs 1,250,000", true},
+		{`"1,250,000 USD"`, "text", "1,250,000.00 USD", true},
+		{`"paid 1250 to 4000 agents"`, "text", "paid 1,250.00 to 4000 agents", true},
+		{"Perl?,", "text", "Is it Perl?, he asked", true},
+		{"*north.example", "from", "dana@mail.north.example", true},
+		{`from:"Dana Weiss"~1`, "from_name", "Dana M. Weiss", true},
+		{`to:(Dana NEAR/1 Weiss)`, "to", "Dana M. Weiss <dw@x.example>", true},
 		{"17-*", "text", "1750", false},
 		{"participants:dan@*", "from_name", "Daniel Park", false},
 		{"reference:INV\u20112024\u20130042", "reference", "INV-2024-0042", true},
@@ -184,4 +190,10 @@ func TestPrefixFindsWhatItsStemFinds(t *testing.T) {
 		}
 	}
 	assert.Greater(t, matchCount, 500)
+}
+
+func TestLoginWithADelimiterMatchesInAList(t *testing.T) {
+	filter := bindToPartySchema(t, query.Grammar7, `person:dana WITH {"dana":["auth0|5f7c"]}`)
+	assert.Equal(t, truthTrue, evaluateValue(t, filter, "cc", "auth0|1a2b, auth0|5f7c"))
+	assert.Equal(t, truthFalse, evaluateValue(t, filter, "cc", "auth0|1a2b"))
 }

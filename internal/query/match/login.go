@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// partyDelimiters end a party of a list, or the name before its address. A comma may also lie inside a name.
-	partyDelimiters = ";|<>()[]{}\"“”\t\r\n；、，"
 	// addressOpeners follow a display name.
 	addressOpeners = `<(["”`
 	// accountDelimiters lie between a login and its domain or scheme, as in CORP\dana and user:dana.
@@ -32,7 +30,7 @@ func newLoginTest(predicates []*query.Predicate, buffers *normalizer) scalarTest
 		result := toTruthValue(isLogin(rest))
 		for rest != "" && result != truthTrue {
 			party, delimiter := rest, rune(0)
-			if index := strings.IndexAny(rest, partyDelimiters); index >= 0 {
+			if index := strings.IndexAny(rest, query.PartyDelimiters); index >= 0 {
 				party = rest[:index]
 				delimiter, _ = utf8.DecodeRuneInString(rest[index:])
 				rest = rest[utf8.RuneLen(delimiter):]
@@ -44,7 +42,7 @@ func newLoginTest(predicates []*query.Predicate, buffers *normalizer) scalarTest
 	}
 }
 
-// testParty tests text, which has no partyDelimiters. A login that stands among other words is no match if it is written like a part
+// testParty tests text, which has no query.PartyDelimiters. A login that stands among other words is no match if it is written like a part
 // of a name, as in "Dana Lee" and "Lee, Dana <ADDRESS>". It is a possible match if the words may be further logins, and so is a
 // login inside an account of another system, such as dana@host and dana/NORTH.
 func testParty(text string, precedesAddress bool, isLogin func(string) bool) truthValue {

@@ -29,7 +29,13 @@ var (
 	addressPattern      = regexp.MustCompile(`^[^\s@<>()\[\]:"]*@[\pL\pM\pN_.\p{Pd}]+$`)
 	surnameFirstPattern = regexp.MustCompile(`^(?:\p{Ll}+ )*(?:\pL['’]|Ma?c)?\p{Lu}\p{Ll}+(?:-\pL+)?, \p{Lu}\p{Ll}+(?:[ -]\p{Lu}\p{Ll}*\.?)?$`)
 	// directoryNamePattern accepts an LDAP, Exchange or X.400 name, whose separators are a part of it.
-	directoryNamePattern = regexp.MustCompile(`^/?[A-Za-z]{1,6}=[^@]*$`)
+	directoryNamePattern = regexp.MustCompile(`^/?[A-Za-z]{1,6}=(?:[^@]*|[^@]*@[^@]*,\s?[A-Za-z]{1,6}=[^@]*)$`)
+	// accountPattern accepts the accounts of Auth0 and SharePoint, of Matrix, with the scheme acct, of XMPP with a resource, at an address
+	// literal, and of Notes. Their punctuation is a part of them too.
+	accountPattern = regexp.MustCompile(`^(?:[^\s@,;|]+(?:\|[^\s@,;|]+)*\|[^\s,;|]+|@[^\s@,;:]+:[^\s@,;]+|acct:[^\s@,;]+@[^\s@,;]+|` +
+		`[^\s@,;]+@(?:[^\s@,;/]+/[^\s@,;]+|\[[^\s@,;]+\])|[^@,;<>|/]+(?:/[^@,;<>|/]+)+@[^\s@,;<>|]+)$`)
+	// nameSuffixPattern finds a department or a generation at the end of a name.
+	nameSuffixPattern = regexp.MustCompile(`\([^()]*\)$|, \d(?:nd|rd|th)$`)
 )
 
 // splitIdentifiers returns the identifiers in one value of the file, without the punctuation that is pasted with them. isQuoted is
@@ -38,6 +44,13 @@ func splitIdentifiers(value string, isQuoted, isFolded bool) (identifiers []stri
 	value = strings.Join(strings.Fields(strings.Join(strings.FieldsFunc(value, fold.IsInvisible), "")), " ")
 	if name := schemePattern.ReplaceAllString(value, ""); directoryNamePattern.MatchString(name) && !isFolded {
 		return []string{name}, nil
+	}
+	if accountPattern.MatchString(value) && !isFolded && !strings.Contains(value, "*") {
+		// An address after a bar may also be the next item of a list.
+		if index := strings.LastIndexByte(value, '|'); index >= 0 && addressPattern.MatchString(value[index+1:]) {
+			return []string{value, value[index+1:]}, nil
+		}
+		return []string{value}, nil
 	}
 	// As in a query, a display name before an address is ignored.
 	value = mailboxPattern.ReplaceAllStringFunc(value, removeDisplayName)
@@ -128,7 +141,7 @@ func mayBeOneName(text string) bool {
 	if !strings.Contains(text, ",") {
 		return true
 	}
-	for part := range strings.SplitSeq(text, ",") {
+	for part := range strings.SplitSeq(nameSuffixPattern.ReplaceAllString(text, ""), ",") {
 		if strings.ContainsFunc(part, unicode.IsDigit) || part == strings.ToLower(part) && part != strings.ToUpper(part) {
 			return false
 		}

@@ -1,6 +1,7 @@
 package people
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -39,6 +40,7 @@ func TestNamesAndLoginsKeepTheirOwnPunctuation(t *testing.T) {
 		"[dweiss; Dana\u00A0 Weiss; a@x.example]":                      {"dweiss", "Dana Weiss", "a@x.example"},
 		`[“Dana Weiss”, "weiss, dana", "'t Hooft", o'brien@x.example]`: {"Dana Weiss", "weiss, dana", "'t Hooft", "o'brien@x.example"},
 		`[Dana "DW" Weiss, "Dana @ North", CORP\dana, "@dana"]`:        {`Dana "DW" Weiss`, "Dana @ North", `CORP\dana`, "@dana"},
+		`["i:0#.f|membership|a@x.example"]`:                            {"i:0#.f|membership|a@x.example", "a@x.example"},
 		`["X500:/o=North/cn=Dana", "c=US;a= ;s=Weiss", "CN=D,OU=a"]`:   {"/o=North/cn=Dana", "c=US;a= ;s=Weiss", "CN=D,OU=a"},
 	} {
 		identifiers, err := parseIdentifiers(list)
@@ -57,5 +59,23 @@ func TestAmbiguousIdentifierIsRefusedWithItsLine(t *testing.T) {
 		_, err := parseIdentifiers("\n    - first\n    - " + value)
 		require.ErrorContains(t, err, "line 4: ", value)
 		assert.ErrorContains(t, err, expected, value)
+	}
+}
+
+func TestAccountOfAnotherSystemStaysOneIdentifier(t *testing.T) {
+	for _, identifier := range []string{
+		"auth0|5f7c8ec7", "google-oauth2|1234", "@dana:matrix.example", "acct:dana@x.example", "dana@x.example/laptop",
+		"dana@[10.0.0.1]", "Dana Weiss/Legal/North@North", "CN=dana@x.example,OU=People", "Weiss, Dana (US42)", "Weiss, Dana (ext)", "Dana Weiss, 3rd",
+	} {
+		lists := []string{"\n    - " + strconv.Quote(identifier), "\n    - " + identifier}
+		if identifier[0] == '@' { // YAML reserves this character.
+			lists = lists[:1]
+		}
+		for _, list := range lists {
+			identifiers, err := parseIdentifiers(list)
+			if assert.NoError(t, err, list) {
+				assert.Equal(t, []string{identifier}, identifiers, list)
+			}
+		}
 	}
 }

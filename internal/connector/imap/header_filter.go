@@ -65,6 +65,9 @@ func (f *headerFilter) excludesMessage(items *fetchedItems) (bool, error) {
 	if slices.ContainsFunc(document.Members, func(member rowfit.Member) bool { return member.HasUnknownAddress() }) {
 		return false, nil
 	}
+	if slices.Contains(f.fieldNames, "Subject") && slices.ContainsFunc(document.Members, func(member rowfit.Member) bool { return member.HasOtherReading() }) {
+		return false, nil
+	}
 	err := document.Encode(&f.row)
 	return err == nil && !f.matcher.Match(&f.row), err
 }

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
+	"github.com/fedsearch/fedsearch/internal/content/encoded"
 	"github.com/fedsearch/fedsearch/internal/content/outline"
 	"github.com/fedsearch/fedsearch/internal/content/rowfit"
 	"github.com/fedsearch/fedsearch/internal/query/match"
@@ -141,7 +142,7 @@ func (s *rawScreener) addFieldValue(use fieldUse, value []byte) (isDecided bool)
 	if use == useIdentifier && s.Screen.HasAddressCondition() {
 		s.State.HasUnknownAddress = s.State.HasUnknownAddress || match.IsUnreadableAddress(unfoldValue(value, false))
 	}
-	if isPlainValue(value) && !mayBeEncoded && (use != useParties || !s.Screen.HasAddressCondition()) {
+	if isPlainValue(value) && !mayBeEncoded && use != useSubject && (use != useParties || !s.Screen.HasAddressCondition()) {
 		s.AddRuns(value)
 		return true
 	}
@@ -149,12 +150,16 @@ func (s *rawScreener) addFieldValue(use fieldUse, value []byte) (isDecided bool)
 	if _, isKnown := decodeWords(unfolded); !isKnown || NeedsBodyCharset(unfolded) {
 		return false
 	}
-	var people People
 	if use == useSubject {
-		people.Names = []string{new(Part).decodeText(unfolded)}
-	} else {
-		people.addField(unfolded)
+		subject := new(Part).decodeText(unfolded)
+		if len(subject) >= match.WindowBytes { // Its row finds the alternatives window by window.
+			return false
+		}
+		s.Screen.AddText(&s.State, reading.Text{Value: subject, Alternatives: encoded.FindAlternatives(subject)})
+		return true
 	}
+	var people People
+	people.addField(unfolded)
 	addresses := rowfit.Member{Values: people.Addresses, HoldsAddresses: true, LacksAddress: people.LacksAddress}
 	s.State.HasUnknownAddress = s.State.HasUnknownAddress || addresses.HasUnknownAddress()
 	for _, text := range slices.Concat(people.Addresses, people.Names) {

@@ -64,8 +64,9 @@ func (p *Part) AppendHeaderMembers(members []rowfit.Member) []rowfit.Member {
 	if threadID := ParseThreadID(p.Header); threadID != "" {
 		members = append(members, rowfit.Member{Name: FieldThread, Values: []string{threadID}, IsScalar: true})
 	}
-	subject := p.decodeText(strings.Join(p.Header.Values("Subject"), " "))
-	return append(members, rowfit.NewText(FieldSubject, subject))
+	subject := rowfit.NewContent(FieldSubject, reading.Text{Value: p.decodeText(strings.Join(p.Header.Values("Subject"), " "))})
+	subject.IsScalar = true
+	return append(members, subject)
 }
 
 // findCharset returns the charset of the message, or of its first part.

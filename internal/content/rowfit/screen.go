@@ -39,6 +39,16 @@ func (m *Member) HasUnknownAddress() bool {
 		m.HoldsAddresses && len(match.ListWrappedAddresses(m.Values)) > 0
 }
 
+// HasOtherReading reports whether a value of m may be read otherwise than it is written.
+func (m *Member) HasOtherReading() bool {
+	for index, value := range m.Values {
+		if m.isPlainWindow != nil && (len(value) >= match.WindowBytes || len(m.getReadings(index).Alternatives) > 0) {
+			return true
+		}
+	}
+	return false
+}
+
 // getReadings returns the value at index with all its alternatives.
 func (m *Member) getReadings(index int) reading.Text {
 	text := reading.Text{Value: m.Values[index]}

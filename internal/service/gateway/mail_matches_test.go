@@ -52,6 +52,16 @@ func TestWrappedAddressIsAPossibleMatch(t *testing.T) {
 	}
 }
 
+func TestEscapeInASubjectIsAPossibleMatch(t *testing.T) {
+	var messages []string
+	for _, subject := range []string{"ze%62ra", "zebra", "otter"} {
+		messages = append(messages, "Date: 1 Mar 2024 10:00:00 +0000\r\nSubject: "+subject+"\r\n\r\nminutes\r\n")
+	}
+	entry := testserver.StartDovecot(t).CreateMailbox(t, "A", messages)
+	checkMailSearches(t, entry, map[string][]string{"zebra": {"ze%62ra", "zebra"}, "-zebra": {"otter", "ze%62ra"}})
+	checkMailSearches(t, "server_search: text\n"+entry, map[string][]string{"subject:zebra": {"ze%62ra", "zebra"}})
+}
+
 func TestUnreadableMessageBlocksNoOther(t *testing.T) {
 	server := testserver.StartDovecot(t)
 	directory := server.WriteMaildir(server.Username, "A", generateMail("A", 4))

@@ -2,12 +2,12 @@ package extract
 
 import (
 	"html"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestSearchesTheWordAfterEachCodeOfAPageHeader(t *testing.T) {
@@ -58,19 +58,71 @@ func TestSearchesTheHeaderAndTheFooterOfHandoutsAndNotes(t *testing.T) {
 	}
 }
 
+// formatOneOffEntry returns the entry id of an address that is in no address book.
+func formatOneOffEntry(name, address string, isUnicode bool) string {
+	const provider = "\x81\x2b\x1f\xa4\xbe\xa3\x10\x19\x9d\x6e\x00\xdd\x01\x0f\x54\x02"
+	text := name + "\x00SMTP\x00" + address + "\x00"
+	if isUnicode {
+		return pack(0, provider, uint16(0), uint16(0x8001), encodeUTF16(text))
+	}
+	return pack(0, provider, uint16(0), uint16(1), text)
+}
+
+func formatEntryList(entries ...string) (list string) {
+	for _, entry := range entries {
+		list += pack(len(entry), entry, strings.Repeat("\x00", -len(entry)&3))
+	}
+	return pack(len(entries), len(list), list)
+}
+
 func TestSearchesTheReplyAddressOfAnOutlookItemWithoutATransportHeader(t *testing.T) {
-	knownbug.Run(t, "other.example", func(t *testing.T) {
-		const oneOffProvider = "\x81\x2b\x1f\xa4\xbe\xa3\x10\x19\x9d\x6e\x00\xdd\x01\x0f\x54\x02"
-		entry := pack(0, oneOffProvider, uint16(0), uint16(0x8001), encodeUTF16("Accounts\x00SMTP\x00pay@other.example\x00"))
-		item := filesample.BuildMSG(filesample.Properties{0x1000001f: "Hello", 0x004f0102: pack(1, len(entry)+4, len(entry), entry)})
-		assertPhrases(t, readContent(t, "a", item), "pay@other.example")
+	list := formatEntryList(formatOneOffEntry("Accounts", "pay@other.example", true), formatOneOffEntry("Z\xfcrich", "b@third.example", false),
+		formatOneOffEntry("Ā", "c@fourth.example", true))
+	properties := filesample.Properties{0x1000001f: "Hello", 0x004f0102: list}
+	for _, item := range [][]byte{filesample.BuildMSG(properties), filesample.BuildTNEF(properties)} {
+		result := readContent(t, "a", item)
+		assertPhrases(t, result, "Accounts", "pay@other.example", "Zürich", "b@third.example", "c@fourth.example")
+		assert.Empty(t, result.UnsearchableParts)
+	}
+}
+
+func FuzzOutlookEntryList(f *testing.F) {
+	f.Add(formatEntryList(formatOneOffEntry("a", "b@example", true), formatOneOffEntry("c", "d@example", false)))
+	f.Fuzz(func(t *testing.T, list string) {
+		result := readContent(t, "a", filesample.BuildMSG(filesample.Properties{0x1000001f: "Hello", 0x004f0102: list}))
+		assert.NotContains(t, result.UnsearchableParts, ReasonDamaged.FormatPart("a"))
+		assertPhrases(t, result, "Hello")
 	})
 }
 
-func TestSeparatesASuperscriptInTheRTFBodyOfAnOutlookItem(t *testing.T) {
-	knownbug.Run(t, "kickback1", func(t *testing.T) {
-		const body = `{\rtf1 a kickback{\super 1}}`
-		item := filesample.BuildMSG(filesample.Properties{0x10090102: pack(len(body)+12, len(body), "MELA", 0, body)})
-		assertPhrases(t, readContent(t, "a", item), "kickback")
+func TestSearchesTheMembersOfAnOutlookDistributionList(t *testing.T) {
+	item := filesample.BuildCompoundFile(map[string]string{
+		"__substg1.0_80051102":          pack(0, 0, 0, 0),
+		"__substg1.0_80051102-00000000": formatOneOffEntry("Dana Weiss", "dana@other.example", true),
+		"__substg1.0_80051102-00000001": formatOneOffEntry("Bob", "bob@other.example", false),
 	})
+	assertPhrases(t, readContent(t, "a", item), "Dana Weiss", "dana@other.example", "bob@other.example")
+}
+
+func buildItemWithRTFBody(plainText, body string) []byte {
+	return filesample.BuildMSG(filesample.Properties{0x1000001f: plainText, 0x10090102: pack(len(body)+12, len(body), "MELA", 0, body)})
+}
+
+func TestSeparatesASuperscriptInTheRTFBodyOfAnOutlookItem(t *testing.T) {
+	for body, phrases := range map[string][]string{
+		`a kickback{\super 1}`:                           {"kickback", "kickback1"},
+		`a kickback\chftn x`:                             {"a kickback"},
+		`a {\v note}kickback`:                            {"kickback"},
+		`a {\deleted kickback}{\revised fee} was paid`:   {"a kickback was paid", "a fee was paid"},
+		`the wire {\revised or cheque }transfer arrived`: {"wire transfer", "cheque transfer"},
+	} {
+		for _, plainText := range []string{"", "a kickback1"} {
+			assertPhrases(t, readContent(t, "a", buildItemWithRTFBody(plainText, `{\rtf1 `+body+`}`)), phrases...)
+		}
+	}
+}
+
+func TestRTFBodyWithOneReadingIsNotRepeated(t *testing.T) {
+	result := readContent(t, "a", buildItemWithRTFBody("see a link.", `{\rtf1 see {\b a} {\cs5 link}.}`))
+	assert.Equal(t, 1, strings.Count(result.Texts[0].Text, "link"))
 }

@@ -86,5 +86,16 @@ func (c *cursor) readTerminated() []byte {
 	return value
 }
 
+// readTerminatedUTF16 is readTerminated for code units of two bytes.
+func (c *cursor) readTerminatedUTF16() []byte {
+	byteCount := 0
+	for getUint16(c.data, byteCount) != 0 {
+		byteCount += 2
+	}
+	value := c.readBytes(byteCount)
+	c.skipBytes(2)
+	return value
+}
+
 // readCountedUTF16 reads a string whose length in code units precedes it in 16 bits.
 func (c *cursor) readCountedUTF16() string { return decodeUTF16(c.readBytes(2 * c.readUint16())) }

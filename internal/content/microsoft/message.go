@@ -14,6 +14,7 @@ import (
 const (
 	tagSubject           = 0x0037
 	tagSubmitTime        = 0x0039
+	tagReplyEntries      = 0x004f
 	tagTransportHeader   = 0x007d
 	tagRecipientType     = 0x0c15
 	tagDeliveryTime      = 0x0e06
@@ -88,7 +89,8 @@ func (r *reader) readMessage(source message) {
 	if html != nil {
 		part.Children = append(part.Children, html)
 	}
-	if richText := m.readRichText(); !containsWords(plainText, richText) {
+	richBody := m.readRichText()
+	if richText := richBody.joinText(); !containsWords(plainText, richText) {
 		part.Children = append(part.Children, newTextPart("text/plain", "utf-8", []byte(richText)))
 	}
 	byteCount := 0
@@ -99,6 +101,7 @@ func (r *reader) readMessage(source message) {
 	r.reserve(3 * byteCount)
 	r.callSink(func() error {
 		return r.sink.AddMessage(part, func() error {
+			m.writeReadings(richBody)
 			m.writeStrings(m.properties)
 			for index, each := range m.attachments {
 				m.readAttachment(each, "attachment"+strconv.Itoa(index+1))
@@ -158,13 +161,16 @@ func (m *messageReader) takeString(owner properties, tag int) string {
 	return m.decodeString(owner.getBytes(tag), owner[tag].valueType)
 }
 
-// writeStrings writes the remaining strings of owner, such as a location, a telephone number or a category.
+// writeStrings writes the remaining strings of owner, such as a location, a telephone number or a member of a distribution list.
 func (m *messageReader) writeStrings(owner properties) {
 	for _, tag := range slices.Sorted(maps.Keys(owner)) {
 		if slices.Contains(settingTags, tag) {
 			continue
 		}
 		for _, value := range owner[tag].values {
+			if owner[tag].valueType == typeBinary|typeMultiple {
+				m.visitOneOffParties(value, func(name, address string) { m.writeNote(name + " " + address) })
+			}
 			// The stamp of an account has this separator.
 			if text := m.decodeString(value, owner[tag].valueType); !strings.Contains(text, "\x01") {
 				m.writeNote(text)
@@ -191,23 +197,6 @@ func (m *messageReader) takeHTML() *email.Part {
 		charset = email.FormatCodePage(codePage)
 	}
 	return newTextPart("text/html", charset, body)
-}
-
-// readRichText returns the displayed text of the RTF body, which may stand for an HTML one.
-func (m *messageReader) readRichText() string {
-	compressed := m.getBytes(tagCompressedRTF)
-	if len(compressed) == 0 {
-		return ""
-	}
-	var body strings.Builder
-	m.readRTF(m.decompressRTF(compressed), func(text string, style Style) {
-		if style.IsAside {
-			m.writeRun(text, style)
-		} else if m.reserve(2 * len(text)) {
-			body.WriteString(strings.ReplaceAll(text, OptionalBreak, ""))
-		}
-	})
-	return body.String()
 }
 
 // containsWords reports whether text starts with the words of other, whatever white space separates them.

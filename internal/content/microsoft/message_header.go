@@ -75,7 +75,7 @@ func (m *messageReader) buildHeader() *email.Part {
 func (m *messageReader) addParties(header email.Header) {
 	const recipientTypeMask = 0xf
 	isListed := map[[2]string]bool{}
-	for _, name := range []string{"From", "Sender", "To", "Cc", "Bcc"} {
+	for _, name := range []string{"From", "Sender", "To", "Cc", "Bcc", "Reply-To"} {
 		people := email.NewPart(email.Header{name: header.Values(name)}, nil).ListAllParties("")
 		for _, identifier := range slices.Concat(people.Addresses, people.Names) {
 			isListed[[2]string{name, strings.ToLower(identifier)}] = true
@@ -106,6 +106,7 @@ func (m *messageReader) addParties(header email.Header) {
 		}
 		addParty(fieldName, name, address)
 	}
+	m.visitOneOffParties(m.getBytes(tagReplyEntries), func(name, address string) { addParty("Reply-To", name, address) })
 	for _, field := range displayedFields {
 		if names := m.takeString(m.properties, field.tag); len(header.Values(field.name)) == 0 {
 			for name := range strings.SplitSeq(names[:min(len(names), chunkBytes)], ";") {

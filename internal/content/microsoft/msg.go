@@ -85,7 +85,9 @@ func (r *reader) loadProperties(storage *entry, headerBytes int) properties {
 }
 
 func holdsContent(tag, valueType int) bool {
+	if valueType == typeBinary {
+		return tag == tagAttachmentData || tag == tagHTML || tag == tagCompressedRTF || tag == tagReplyEntries
+	}
 	valueType &^= typeMultiple
-	return valueType == typeString8 || valueType == typeUnicode ||
-		(valueType == typeBinary && (tag == tagAttachmentData || tag == tagHTML || tag == tagCompressedRTF))
+	return valueType == typeString8 || valueType == typeUnicode || valueType == typeBinary
 }

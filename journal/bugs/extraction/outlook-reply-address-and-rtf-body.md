@@ -1,7 +1,7 @@
-# Open: two parts of an Outlook item are neither searched nor listed
+# Parts of an Outlook item were neither searched nor listed
 
 - **Found by:** an independent test of the connectors and file formats.
-- **How it shows:** The Reply-To address of an item without a transport header matches nothing. In an RTF body, `kickback{\super 1}` does not match `kickback`.
-- **Cause:** The address is only in the binary property 0x004F, which `addParties` does not read. `readRichText` joins the runs without their styles.
-- **Attempt:** None yet.
-- **Test:** `TestSearchesTheReplyAddressOfAnOutlookItemWithoutATransportHeader` and `TestSeparatesASuperscriptInTheRTFBodyOfAnOutlookItem` are expected to fail.
+- **How it showed:** The Reply-To address of an item without a transport header matched nothing, nor did the members of a distribution list. In an RTF body, `kickback{\super 1}` did not match `kickback`.
+- **Cause:** Those addresses are only in binary entry ids, which were not read. The runs of an RTF body were joined without their styles.
+- **Fix:** One-off entry ids give the header `Reply-To` and the members. A body with a tracked change, a footnote mark or a change of style inside a word is written again with its styles, so the text of such an item has it twice.
+- **Test:** `TestSearchesTheReplyAddressOfAnOutlookItemWithoutATransportHeader`, `TestSearchesTheMembersOfAnOutlookDistributionList`, `TestSeparatesASuperscriptInTheRTFBodyOfAnOutlookItem`, `FuzzOutlookEntryList`.

@@ -72,16 +72,13 @@ func (f *loginFlags) runLogin(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := store.SignIn(command.Context(), command.InOrStdin(), func(signInURL string) {
+	session, err := store.SignIn(command.Context(), command.InOrStdin(), func(signInURL string) {
 		command.PrintErrf("Open this address in a browser:\n\n  %s\n\n"+
 			"If the browser is on another machine, it ends at an address that does not load. Paste that address here.\n", signInURL)
 		if _, isTerminal := terminal.GetWidth(command.ErrOrStderr()); isTerminal && !f.printsOnly {
 			go func() { _ = browser.OpenURL(signInURL) }() // The address is printed too.
 		}
-	}); err != nil {
-		return err
-	}
-	session, err := server.GetSession(command.Context())
+	})
 	if err != nil {
 		return err
 	}

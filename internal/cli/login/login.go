@@ -18,6 +18,7 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
 )
 
 const (
@@ -39,12 +40,12 @@ func newOAuthContext(ctx context.Context) context.Context {
 
 // SignIn calls showURL with the address that the user opens in a browser, and stores the session once the browser
 // has returned. A browser on another machine cannot, so the address at which it ends is also accepted as a line of input.
-func (s *Store) SignIn(ctx context.Context, input io.Reader, showURL func(string)) error {
+func (s *Store) SignIn(ctx context.Context, input io.Reader, showURL func(string)) (*api.Session, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, signInTimeout, fmt.Errorf("the browser did not return within %v", signInTimeout))
 	defer cancel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	receiver := &callbackReceiver{state: rand.Text(), results: make(chan url.Values, 1)}
 	callbackServer := &http.Server{Handler: receiver, ReadHeaderTimeout: requestTimeout}
@@ -56,22 +57,35 @@ func (s *Store) SignIn(ctx context.Context, input io.Reader, showURL func(string
 	oauth.RedirectURL = "http://" + listener.Addr().String() + "/callback"
 	signInURL := oauth.AuthCodeURL(receiver.state, oauth2.S256ChallengeOption(verifier))
 	if err := checkSignInURL(ctx, signInURL); err != nil {
-		return err
+		return nil, err
 	}
 	showURL(signInURL)
 	select {
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	case parameters := <-receiver.results:
 		if parameters.Has("error") {
-			return errors.New(parameters.Get("error_description"))
+			return nil, errors.New(parameters.Get("error_description"))
 		}
 		token, err := oauth.Exchange(newOAuthContext(ctx), parameters.Get("code"), oauth2.VerifierOption(verifier))
 		if err != nil {
-			return convertTokenError(err)
+			return nil, convertTokenError(err)
 		}
-		return s.save(token)
+		return s.saveNewSession(ctx, token)
 	}
+}
+
+// saveNewSession stores token with the id of its user.
+func (s *Store) saveNewSession(ctx context.Context, token *oauth2.Token) (*api.Session, error) {
+	server, err := client.New(s.serverURL, client.Options{BearerToken: token.AccessToken})
+	if err != nil {
+		return nil, err
+	}
+	session, err := server.GetSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return session, s.save(&storedSession{Token: *token, UserID: session.UserID})
 }
 
 // checkSignInURL reports here what the browser would otherwise show while the command waits.

@@ -18,13 +18,19 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 )
 
+// storedSession is the content of the file. Version 0.7.0 wrote no UserID.
+type storedSession struct {
+	oauth2.Token
+	UserID string `json:"user_id,omitempty"`
+}
+
 // Store holds the session of one server in a file that only the user can read. It is safe for concurrent use.
 type Store struct {
 	serverURL string
 
 	mutex sync.Mutex
-	// token is nil until the file is read.
-	token *oauth2.Token
+	// session is nil until the file is read.
+	session *storedSession
 	// invalidAccessToken is the last access token that the server refused.
 	invalidAccessToken string
 }
@@ -58,12 +64,12 @@ func (s *Store) RemoveSession() error {
 	return err
 }
 
-func (s *Store) save(token *oauth2.Token) error {
+func (s *Store) save(session *storedSession) error {
 	path, err := s.getPath()
 	if err != nil {
 		return err
 	}
-	content, err := json.Marshal(token)
+	content, err := json.Marshal(session)
 	if err != nil {
 		return err
 	}
@@ -77,12 +83,12 @@ func (s *Store) save(token *oauth2.Token) error {
 func (s *Store) GetBearerToken(ctx context.Context) (string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isUsable(s.token) {
+	if s.session == nil || !s.isUsable(&s.session.Token) {
 		if err := s.loadAndRenew(ctx); err != nil {
 			return "", err
 		}
 	}
-	return s.token.AccessToken, nil
+	return s.session.AccessToken, nil
 }
 
 // InvalidateBearerToken makes GetBearerToken renew the session if it is still bearerToken. A node can end a session
@@ -112,7 +118,7 @@ func (s *Store) loadAndRenew(ctx context.Context) error {
 	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %q: %w", directory.Name(), err)
 	}
-	stored := new(oauth2.Token)
+	stored := new(storedSession)
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, stored)
@@ -120,15 +126,18 @@ func (s *Store) loadAndRenew(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return api.NewProblem(api.CodeUnauthenticated, "the stored session cannot be read: %v", err)
-	case s.isUsable(stored):
-		s.token = stored
+	case s.session != nil && stored.UserID != s.session.UserID: // A manifest names the user with whom the command started.
+		return api.NewProblem(api.CodeUnauthenticated, "another sign-in has replaced the session with which this command started")
+	case s.isUsable(&stored.Token):
+		s.session = stored
 		return nil
 	case stored.RefreshToken == "":
 		return api.NewProblem(api.CodeUnauthenticated, "the session has expired, and the identity provider issued no refresh token")
 	}
-	s.token, err = newOAuthConfig(s.serverURL).TokenSource(newOAuthContext(ctx), &oauth2.Token{RefreshToken: stored.RefreshToken}).Token()
+	token, err := newOAuthConfig(s.serverURL).TokenSource(newOAuthContext(ctx), &oauth2.Token{RefreshToken: stored.RefreshToken}).Token()
 	if err != nil {
 		return convertTokenError(err)
 	}
-	return s.save(s.token)
+	s.session = &storedSession{Token: *token, UserID: stored.UserID}
+	return s.save(s.session)
 }

@@ -39,13 +39,29 @@ func TestCommandsOfTheMatterGuideRunOnTheDemo(t *testing.T) {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
 		script.Write(block[1])
 	}
+	serverURL := startDemo(t)
+	runGuideScript(t, serverURL, script.String())
+
+	// A scope with OR at its top level, and a term file in UTF-16 that starts with an empty line and a no-break space.
+	edited := script.String()
+	for original, replacement := range map[string]string{
+		"'person:(alice OR bob) ": "'person:alice time:2024-03-01 source:mail-0* OR person:bob ",
+		"cat > terms.txt <<'END'": `python3 -c 'import sys; sys.stdout.buffer.write(("\n\xa0\n" + sys.stdin.read()).encode("utf-16"))' > terms.txt <<'END'`,
+	} {
+		require.Contains(t, edited, original)
+		edited = strings.Replace(edited, original, replacement, 1)
+	}
+	runGuideScript(t, serverURL, edited)
+}
+
+func runGuideScript(t *testing.T, serverURL, script string) {
 	directory := t.TempDir()
 	require.NoError(t, os.Symlink(binaryPath, filepath.Join(directory, "fedsearch")))
 	examples, err := filepath.Abs("../docs/examples")
 	require.NoError(t, err)
-	shell := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script.String())
+	shell := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script)
 	shell.Dir = directory
-	shell.Env = append(os.Environ(), "FEDSEARCH_SERVER="+startDemo(t), "PATH="+directory+":"+examples+":"+os.Getenv("PATH"))
+	shell.Env = append(os.Environ(), "FEDSEARCH_SERVER="+serverURL, "PATH="+directory+":"+examples+":"+os.Getenv("PATH"))
 	output, err := shell.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 

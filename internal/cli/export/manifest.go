@@ -181,6 +181,9 @@ func (m *Manifest) appendRowReasons(reasons []string) []string {
 	if m.Production != nil && m.Production.MissingAttachmentCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("attachments without a native: %d", m.Production.MissingAttachmentCount))
 	}
+	if m.Production != nil && m.Production.UnreadAttachmentsRowCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("rows whose attachments were not read: %d", m.Production.UnreadAttachmentsRowCount))
+	}
 	if pass := m.GetLastCatchUp(); pass != nil && len(pass.UncheckedSources) > 0 {
 		reasons = append(reasons, "sources that the last catch-up did not read whole: "+strings.Join(pass.UncheckedSources, ", "))
 	}

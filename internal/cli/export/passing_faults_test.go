@@ -3,6 +3,8 @@ package export
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -137,5 +139,29 @@ func TestCatchUpCompletesAnExportOnceAWithheldRowIsServed(t *testing.T) {
 			assert.Empty(t, manifest.IncompleteReasons, "%s, %s", fileName, members)
 			assert.Equal(t, [][3]int64{{0, 0, 0}, {1, 1, 0}, {0, 1, 0}}, listPassCounts(manifest), "%s, %s", fileName, members)
 		}
+	}
+}
+
+// The family of a late native takes the numbers that the interrupted run had given to other documents.
+func TestRerunOfAProductionRemovesTheUnlistedDocumentsOfAnInterruptedRun(t *testing.T) {
+	f := newProductionFixture(t, 2, nil)
+	f.Request.AllowIncomplete = true
+	deniedIDs := f.denyOriginals("0")
+	f.runExport()
+	getPath := func(name string) string { return filepath.Join(f.OutputPath+filesSuffix, name) }
+	staleNames := []string{"NATIVES/0001/ACME00000009.pdf", "NATIVES/0002/ACME00001007.pdf", "TEXT/0001/ACME00000010.txt"}
+	foreignNames := []string{"IMAGES/0001/ACME00000009.tif", "TEXT/0001/notes.txt", "TEXT/0001/00000099.txt"}
+	for _, name := range slices.Concat(staleNames, foreignNames) {
+		require.NoError(t, os.MkdirAll(filepath.Dir(getPath(name)), directoryMode))
+		require.NoError(t, os.WriteFile(getPath(name), nil, fileMode))
+	}
+	*deniedIDs = nil
+	assert.True(t, f.runExport().Complete)
+	assert.Len(t, f.readDocuments(), 3)
+	for _, name := range staleNames {
+		assert.NoFileExists(t, getPath(name))
+	}
+	for _, name := range foreignNames {
+		assert.FileExists(t, getPath(name))
 	}
 }

@@ -26,6 +26,8 @@ const (
 	maxReadingContextBytes = 100
 	// maxCombinedAlternativeCount bounds the alternatives of one word that are combined in pairs.
 	maxCombinedAlternativeCount = 4
+	// maxChainedAlternativeCount bounds those that are all applied at once.
+	maxChainedAlternativeCount = 32
 )
 
 // setText joins the texts of the file called name and of the files inside it, and then the words that only another reading has.
@@ -54,8 +56,8 @@ func (d *document) setText(name string, parts []extract.Text) {
 	}
 }
 
-// listReadings returns the words of value that the first of alternatives touches as it reads them, alone and with each of the
-// next alternatives in its word.
+// listReadings returns the words of value that the first of alternatives touches as it reads them: alone, with each of the
+// next alternatives in its word, and with all of those that do not split the word.
 func listReadings(value string, alternatives []reading.Alternative) []string {
 	isNotSpace := func(character rune) bool { return !unicode.IsSpace(character) }
 	getWordEnd := func(start int) string {
@@ -70,6 +72,18 @@ func listReadings(value string, alternatives []reading.Alternative) []string {
 		if next.Start >= first.End && next.Start <= first.End+len(rest) {
 			readings = append(readings, start+value[first.End:next.Start]+next.Text+getWordEnd(next.End))
 		}
+	}
+	combined, end := start, first.End
+	for _, next := range alternatives[1:min(len(alternatives), maxChainedAlternativeCount)] {
+		if next.Start > first.End+len(rest) {
+			break
+		}
+		if next.Start >= end && !strings.ContainsFunc(next.Text, unicode.IsSpace) {
+			combined, end = combined+value[end:next.Start]+next.Text, next.End
+		}
+	}
+	if end > first.End {
+		readings = append(readings, combined+getWordEnd(end))
 	}
 	return readings
 }
@@ -117,7 +131,7 @@ func (p *producer) addRecordContent(ctx context.Context, current *family, fields
 	if info := p.sourceInfoByName[current.item.Source]; info.Fields[email.FieldAttachmentText].Type != "" {
 		if fields.GetValue(email.FieldAttachmentText) == nil && current.item.Original != nil { // The query may not have read the attachments.
 			var err error
-			if fields, err = p.fetchRecordFields(ctx, &current.item, fields, root); err != nil {
+			if fields, err = p.fetchRecordFields(ctx, current, fields, root); err != nil {
 				return err
 			}
 			text += formatFields([]record.Member{{Name: []byte(email.FieldAttachmentText), Value: fields.GetValue(email.FieldAttachmentText)}})
@@ -136,13 +150,14 @@ func (p *producer) addRecordContent(ctx context.Context, current *family, fields
 	return nil
 }
 
-// fetchRecordFields returns the fields of the present record of item. If the export may lack it, it returns fields and adds an exception.
-func (p *producer) fetchRecordFields(ctx context.Context, item *Item, fields *record.Record, root *document) (*record.Record, error) {
-	row, err := p.server.FetchRecord(ctx, item.RecordReference)
+// fetchRecordFields returns the fields of the present record of current. If the export may lack it, it returns fields and adds an exception.
+func (p *producer) fetchRecordFields(ctx context.Context, current *family, fields *record.Record, root *document) (*record.Record, error) {
+	row, err := p.server.FetchRecord(ctx, current.item.RecordReference)
 	isSourceFault := hasProblemCode(err, api.CodeSourceFailed) || hasProblemCode(err, api.CodeForbidden)
 	switch {
 	case hasProblemCode(err, api.CodeNotFound) || isSourceFault && p.Request.AllowIncomplete:
 		root.addExceptions("the attachments were not read: " + err.Error())
+		current.hasUnreadAttachments = true
 		return fields, nil
 	case isSourceFault:
 		return nil, fmt.Errorf("%w: %w", ErrOriginalFailed, err)

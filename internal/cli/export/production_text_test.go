@@ -57,6 +57,7 @@ func TestProductionHasEachWordThatTheSearchReadsInAFile(t *testing.T) {
 		"pasted.eml":   header + "\r\nIt bounced.\r\n\r\nContent-Type: text/plain\r\nContent-Transfer-Encoding: base64\r\n\r\n" + encoded + "\r\n",
 		"link.eml":     header + "Content-Type: text/html\r\n\r\n<a href=\"data:text/plain;base64," + encoded + "\">notes</a>",
 		"hidden.html":  `<html><p>a<span style="display:none">kickback</span>b</p></html>`,
+		"edited.html":  `<html>ki<del>x</del>ck<del>y</del>ba<del>z</del>c<del>z</del>k`,
 		"name.eml":     formatMultipart("fee", "n", "\r\nbody", formatAttachment("kickback.txt", []byte("notes"))),
 		"epilogue.eml": formatMultipart("fee", "e", "\r\nbody") + "kickback\r\n",
 		"mailbox":      "From a Fri Mar  1 08:00:00 2024\n" + header + "\nfirst\n\nFrom b Fri Mar  1 08:00:00 2024\n" + header + "\nkickback\n",
@@ -186,4 +187,25 @@ func TestCatchUpAcceptsAStoredIDWithTheNewlineCharacter(t *testing.T) {
 	assert.True(t, isLoadFileValue("Acme®", "Acme®"))
 	assert.True(t, isLoadFileValue(formatLoadFileValue("Acme®\n"), "Acme®\n"))
 	assert.False(t, isLoadFileValue("Acme", "Acme®"))
+}
+
+func TestProductionIsIncompleteIfTheAttachmentsOfATicketAreUnknown(t *testing.T) {
+	t.Parallel()
+	f := newProductionFixture(t, 1, nil)
+	f.handler.Rows[0].Fields, f.Request.AllowIncomplete = json.RawMessage(`{"title":"fee"}`), true
+	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/v1/sources":
+			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: true, Fields: ticketFields}}})(writer, request)
+		case "/v1/records":
+			apitest.Reply(newSourceProblem(api.SourceUnreachable))(writer, request)
+		case "/v1/records/content":
+			writer.Header().Set("Content-Disposition", `attachment; filename="0.json"`)
+			_, _ = io.WriteString(writer, `{"title":"fee"}`)
+		default:
+			f.handler.ServeHTTP(writer, request)
+		}
+	})
+	assert.Equal(t, []string{"rows whose attachments were not read: 1"}, f.runExport().IncompleteReasons)
+	assert.Contains(t, f.readDocuments()[0]["EXCEPTIONS"], "the attachments were not read")
 }

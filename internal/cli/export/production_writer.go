@@ -15,6 +15,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -31,6 +32,8 @@ const (
 	productionCheckpointInterval = 5 * time.Second
 	// maxFamilyWorkerCount bounds the natives that are in memory at once.
 	maxFamilyWorkerCount = 8
+	// nativesDirectory and textsDirectory lie in Production.Directory.
+	nativesDirectory, textsDirectory = "NATIVES", "TEXT"
 )
 
 // family is one row of the export and the documents that it becomes.
@@ -40,7 +43,8 @@ type family struct {
 	rowText []byte
 	// replacedNumber is the control number under which the row was produced without its native, or "".
 	replacedNumber string
-	// missingAttachmentCount is a result of listDocuments, and the remaining members are that of writeFamily.
+	// hasUnreadAttachments and missingAttachmentCount are results of listDocuments, and the remaining members those of writeFamily.
+	hasUnreadAttachments          bool
 	missingAttachmentCount        int64
 	lines                         []byte
 	documentCount, exceptionCount int64
@@ -49,6 +53,9 @@ type family struct {
 // writeDocuments appends lateFamilies, and the rows of the export that the load file lacks.
 func (p *producer) writeDocuments(ctx context.Context, manifest *Manifest, lateFamilies []*family) (err error) {
 	if err := p.saveProgress(); err != nil {
+		return err
+	}
+	if err := p.removeUnlistedDocuments(); err != nil {
 		return err
 	}
 	if p.progress.ByteCount == 0 {
@@ -85,6 +92,28 @@ func (p *producer) writeDocuments(ctx context.Context, manifest *Manifest, lateF
 		return err
 	}
 	return errors.Join(err, p.syncProgress())
+}
+
+// removeUnlistedDocuments removes the natives and texts that an interrupted run has written after its checkpoint. This run may give
+// their control numbers to documents with other extensions.
+func (p *producer) removeUnlistedDocuments() error {
+	production := &p.progress.Production
+	for _, kind := range []string{nativesDirectory, textsDirectory} {
+		err := filepath.WalkDir(p.resolvePath(path.Join(production.Directory, kind)), func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			digits, hasPrefix := strings.CutPrefix(strings.TrimSuffix(entry.Name(), path.Ext(name)), production.Prefix)
+			if number, err := strconv.ParseInt(digits, 10, 64); hasPrefix && err == nil && number >= production.FirstNumber+production.DocumentCount {
+				return os.Remove(name)
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *producer) readFamilies(items *json.Decoder) (families []*family, _ error) {
@@ -146,6 +175,9 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family, rows i
 		production.DocumentCount += current.documentCount
 		production.ExceptionCount += current.exceptionCount
 		production.MissingAttachmentCount += current.missingAttachmentCount
+		if current.hasUnreadAttachments {
+			production.UnreadAttachmentsRowCount++
+		}
 		production.LastControlNumber = production.formatNumber(production.DocumentCount - 1)
 	}
 	if time.Since(p.lastSaveTime) < productionCheckpointInterval {
@@ -201,12 +233,12 @@ func (p *producer) writeDocumentFiles(each *document, index int64, values map[st
 	getPath := func(kind, extension string) string {
 		return path.Join(p.progress.Production.Directory, kind, fmt.Sprintf("%04d", index/rowsPerDirectory+1), values["BEGDOC"]+extension)
 	}
-	textPath, textHash := getPath("TEXT", ".txt"), sha256.Sum256([]byte(each.text))
+	textPath, textHash := getPath(textsDirectory, ".txt"), sha256.Sum256([]byte(each.text))
 	values["TEXTPATH"], values["TEXTSHA256"] = strings.ReplaceAll(textPath, "/", `\`), hex.EncodeToString(textHash[:])
 	if err := p.createFile(textPath, strings.NewReader(each.text)); err != nil || each.lacksNative {
 		return err
 	}
-	nativePath := getPath("NATIVES", each.getExtension())
+	nativePath := getPath(nativesDirectory, each.getExtension())
 	values["NATIVEPATH"] = strings.ReplaceAll(nativePath, "/", `\`)
 	return p.writeNative(each, nativePath, values)
 }

@@ -54,7 +54,7 @@ type Production struct {
 	MissingNativeCount int64 `json:"missing_native_count"`
 	// MissingAttachmentCount counts the attachments that rows name and that their originals do not hold.
 	MissingAttachmentCount int64 `json:"missing_attachment_count,omitempty"`
-	// UnreadAttachmentsRowCount counts the rows whose attachments could not be requested, so that their number may be unknown.
+	// UnreadAttachmentsRowCount counts the rows whose attachments the source has not served, so that their number may be unknown.
 	UnreadAttachmentsRowCount int64 `json:"unread_attachments_row_count,omitempty"`
 	// ReplacementByControlNumber maps a document without a native to the first of the family that a later run has appended for its row.
 	ReplacementByControlNumber map[string]string `json:"replacements,omitempty"`

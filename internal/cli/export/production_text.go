@@ -9,7 +9,6 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/extract"
@@ -128,8 +127,8 @@ func (p *producer) addRowContent(ctx context.Context, current *family, fields *r
 func (p *producer) addRecordContent(ctx context.Context, current *family, fields *record.Record, root *document) error {
 	text := formatFields(fields.Members)
 	root.addRowExceptions(fields)
-	if info := p.sourceInfoByName[current.item.Source]; info.Fields[email.FieldAttachmentText].Type != "" {
-		if fields.GetValue(email.FieldAttachmentText) == nil && current.item.Original != nil { // The query may not have read the attachments.
+	if p.hasAttachmentField(current.item.Source) {
+		if mayLackAttachments(&current.item, fields) {
 			var err error
 			if fields, err = p.fetchRecordFields(ctx, current, fields, root); err != nil {
 				return err
@@ -148,25 +147,6 @@ func (p *producer) addRecordContent(ctx context.Context, current *family, fields
 	}
 	root.text = text
 	return nil
-}
-
-// fetchRecordFields returns the fields of the present record of current. If the export may lack it, it returns fields and adds an exception.
-func (p *producer) fetchRecordFields(ctx context.Context, current *family, fields *record.Record, root *document) (*record.Record, error) {
-	row, err := p.server.FetchRecord(ctx, current.item.RecordReference)
-	isSourceFault := hasProblemCode(err, api.CodeSourceFailed) || hasProblemCode(err, api.CodeForbidden)
-	switch {
-	case hasProblemCode(err, api.CodeNotFound) || isSourceFault && p.Request.AllowIncomplete:
-		root.addExceptions("the attachments were not read: " + err.Error())
-		current.hasUnreadAttachments = true
-		return fields, nil
-	case isSourceFault:
-		return nil, fmt.Errorf("%w: %w", ErrOriginalFailed, err)
-	case err != nil:
-		return nil, err
-	}
-	fetched := new(record.Record)
-	_, err = fetched.ParseFields(row.Fields)
-	return fetched, err
 }
 
 func (d *document) addRowExceptions(fields *record.Record) {

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -191,6 +192,12 @@ func TestCatchUpAcceptsAStoredIDWithTheNewlineCharacter(t *testing.T) {
 
 func TestProductionIsIncompleteIfTheAttachmentsOfATicketAreUnknown(t *testing.T) {
 	t.Parallel()
+	requireUnreadAttachments(t, newSourceProblem(api.SourceUnreachable), "the attachments were not read")
+	requireUnreadAttachments(t, api.Row{Fields: []byte(`{"unsearched_fields":["attachment_text"]}`)}, "attachment_text: withheld")
+}
+
+// requireUnreadAttachments produces a ticket whose source answers the request for its record with recordReply.
+func requireUnreadAttachments(t *testing.T, recordReply any, expectedException string) {
 	f := newProductionFixture(t, 1, nil)
 	f.handler.Rows[0].Fields, f.Request.AllowIncomplete = json.RawMessage(`{"title":"fee"}`), true
 	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
@@ -198,7 +205,7 @@ func TestProductionIsIncompleteIfTheAttachmentsOfATicketAreUnknown(t *testing.T)
 		case "/v1/sources":
 			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: true, Fields: ticketFields}}})(writer, request)
 		case "/v1/records":
-			apitest.Reply(newSourceProblem(api.SourceUnreachable))(writer, request)
+			apitest.Reply(recordReply)(writer, request)
 		case "/v1/records/content":
 			writer.Header().Set("Content-Disposition", `attachment; filename="0.json"`)
 			_, _ = io.WriteString(writer, `{"title":"fee"}`)
@@ -207,5 +214,40 @@ func TestProductionIsIncompleteIfTheAttachmentsOfATicketAreUnknown(t *testing.T)
 		}
 	})
 	assert.Equal(t, []string{"rows whose attachments were not read: 1"}, f.runExport().IncompleteReasons)
-	assert.Contains(t, f.readDocuments()[0]["EXCEPTIONS"], "the attachments were not read")
+	assert.Contains(t, f.readDocuments()[0]["EXCEPTIONS"], expectedException)
+}
+
+func TestProductionLooksUpTheAttachmentsOfTicketsWithoutOriginals(t *testing.T) {
+	t.Parallel()
+	f := newProductionFixture(t, 3, nil)
+	var present []any
+	for index, fields := range []string{`{"title":"fee"}`, `{"attachments":["deal.txt"],"attachment_text":["kickback"]}`} {
+		f.handler.Rows[index].Fields = json.RawMessage(`{"title":"fee"}`)
+		present = append(present, api.ExportLine{Row: &api.Row{Source: "mail", ID: f.handler.Rows[index].ID, Fields: []byte(fields)}})
+	}
+	f.handler.Rows[2].Fields = json.RawMessage(`{"attachments":["a.txt"],"attachment_text":["zebra"]}`)
+	var lookups []string
+	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		switch {
+		case request.URL.Path == "/v1/sources":
+			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Fields: ticketFields}}})(writer, request)
+		case !bytes.Contains(body, []byte("attachment_text:*")):
+			f.handler.ServeHTTP(writer, request)
+		case lookups == nil:
+			lookups = []string{}
+			apitest.Reply(newSourceProblem(api.SourceUnreachable))(writer, request)
+		default:
+			lookups = append(lookups, string(body))
+			apitest.Reply(append(present, api.ExportLine{End: true})...)(writer, request)
+		}
+	})
+	f.requireFailure("source_failed")
+	manifest, documents := f.runExport(), f.readDocuments()
+	assert.Contains(t, documents[1]["TEXT"], "kickback")
+	assert.Equal(t, "\ndeal.txt: no native\na.txt: no native\n", joinColumn(documents, "EXCEPTIONS"))
+	assert.Equal(t, []string{"attachments without a native: 2"}, manifest.IncompleteReasons)
+	require.Len(t, lookups, 1)
+	assert.NotContains(t, lookups[0], "2")
 }

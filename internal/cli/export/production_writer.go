@@ -23,6 +23,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 const (
@@ -41,6 +43,8 @@ type family struct {
 	item Item
 	// rowText is the line of the row in the export.
 	rowText []byte
+	// presentRow is the row with its attachments, if lookUpAttachments has read it.
+	presentRow *api.Row
 	// replacedNumber is the control number under which the row was produced without its native, or "".
 	replacedNumber string
 	// hasUnreadAttachments and missingAttachmentCount are results of listDocuments, and the remaining members those of writeFamily.
@@ -129,9 +133,23 @@ func (p *producer) readFamilies(items *json.Decoder) (families []*family, _ erro
 	return families, nil
 }
 
+// loadRows sets rowText and presentRow in families.
+func (p *producer) loadRows(ctx context.Context, families []*family, rows io.ReaderAt) error {
+	for _, current := range families {
+		current.rowText = make([]byte, current.item.ByteCount)
+		if _, err := rows.ReadAt(current.rowText, current.item.ByteOffset); err != nil {
+			return fmt.Errorf("read row %d: %w", current.item.RowNumber, err)
+		}
+	}
+	return p.lookUpAttachments(ctx, families)
+}
+
 // writeFamilies handles the families concurrently. Each waits only for the number of documents before it.
 func (p *producer) writeFamilies(ctx context.Context, families []*family, rows io.ReaderAt) error {
 	production := &p.progress.Production
+	if err := p.loadRows(ctx, families, rows); err != nil {
+		return err
+	}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxFamilyWorkerCount))
 	start := make(chan int64, 1)
@@ -140,10 +158,6 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family, rows i
 		ownStart, nextStart := start, make(chan int64, 1)
 		start = nextStart
 		workers.Go(func() error {
-			current.rowText = make([]byte, current.item.ByteCount)
-			if _, err := rows.ReadAt(current.rowText, current.item.ByteOffset); err != nil {
-				return fmt.Errorf("read row %d: %w", current.item.RowNumber, err)
-			}
 			documents, err := p.listDocuments(ctx, current)
 			if err != nil {
 				return fmt.Errorf("row %d: %w", current.item.RowNumber, err)

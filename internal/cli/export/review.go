@@ -32,6 +32,8 @@ const (
 	// maxConcurrentLookupCount is a quarter of the default of user_limits.max_concurrency.
 	maxConcurrentLookupCount = 8
 	sourceFailedPrefix       = "the source failed: "
+	// anyAttachments makes a query read the attachments of its matches.
+	anyAttachments = " (" + email.FieldAttachmentText + ":* OR -" + email.FieldAttachmentText + ":*)"
 )
 
 // ErrContainerRefused is part of the error of a Selection whose rows may be in a part of a source that it does not serve.
@@ -299,7 +301,6 @@ func (c *selectionCopier) copyMatches(ctx context.Context, request api.SearchReq
 // copyMatchesWithAttachments repeats the lookup of the rows whose attachments seem to have changed, since a source may list
 // them only for a query that reads them.
 func (c *selectionCopier) copyMatchesWithAttachments(ctx context.Context, sourceName string, ids []string) error {
-	const anyAttachments = " (" + email.FieldAttachmentText + ":* OR -" + email.FieldAttachmentText + ":*)"
 	if _, hasAttachments := c.sourceInfoByName[sourceName].Fields[email.FieldAttachmentText]; !hasAttachments {
 		return nil
 	}

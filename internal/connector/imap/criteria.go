@@ -123,13 +123,17 @@ func (o *operation) newPeriodBuilder() criteriaBuilder {
 // buildKey returns one search key for a superset of the matches of filter, which has no NOT.
 func (b criteriaBuilder) buildKey(filter query.Filter) string {
 	var operands []string
-	times := allTimes
+	times, isTextTerm := allTimes, listTextTerms(filter)
 	for _, child := range filter.Children {
 		switch {
 		case b.searchesDateText && filter.Kind == query.KindAnd && child.Kind == query.KindPredicate && isTimePredicate(child.Predicate):
 			times = times.narrow(child.Predicate) // Only both bounds together give a key.
-		case filter.Kind != query.KindOr || !isCoveredByText(child, filter.Children):
-			operands = append(operands, b.buildKey(child))
+		case !isCoveredByText(child, isTextTerm):
+			key := b.buildKey(child)
+			if key == "" && filter.Kind == query.KindOr {
+				return ""
+			}
+			operands = append(operands, key)
 		case child.Predicate.Field == email.FieldAttachmentText:
 			operands = append(operands, attachmentKey)
 		}
@@ -187,14 +191,30 @@ func (b criteriaBuilder) buildLikelyTimeKey(times timeRange) string {
 }
 
 // isCoveredByText reports whether a sibling in an OR searches the whole message for the term of operand.
-func isCoveredByText(operand query.Filter, siblings []query.Filter) bool {
+func isCoveredByText(operand query.Filter, isTextTerm map[textTerm]bool) bool {
 	if operand.Kind != query.KindPredicate || (!isHeaderPredicate(operand.Predicate) && operand.Predicate.Field != email.FieldAttachmentText) {
 		return false
 	}
-	return slices.ContainsFunc(siblings, func(sibling query.Filter) bool {
-		return sibling.Kind == query.KindPredicate && sibling.Predicate.Field == email.FieldText &&
-			sibling.Predicate.Value == operand.Predicate.Value && isPrefixPredicate(sibling.Predicate) == isPrefixPredicate(operand.Predicate)
-	})
+	return isTextTerm[textTerm{operand.Predicate.Value, isPrefixPredicate(operand.Predicate)}]
+}
+
+type textTerm struct {
+	value    string
+	isPrefix bool
+}
+
+// listTextTerms returns the terms that filter searches in the whole message, if it is an OR.
+func listTextTerms(filter query.Filter) map[textTerm]bool {
+	if filter.Kind != query.KindOr {
+		return nil
+	}
+	isTextTerm := map[textTerm]bool{}
+	for _, child := range filter.Children {
+		if child.Kind == query.KindPredicate && child.Predicate.Field == email.FieldText {
+			isTextTerm[textTerm{child.Predicate.Value, isPrefixPredicate(child.Predicate)}] = true
+		}
+	}
+	return isTextTerm
 }
 
 func buildAnd(operands ...string) string {

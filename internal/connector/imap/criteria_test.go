@@ -1,0 +1,23 @@
+package imap
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/query"
+)
+
+func TestKeyOfANameListEndsAtTheFirstNameThatAcceptsEveryMessage(t *testing.T) {
+	names := query.Filter{Kind: query.KindOr}
+	for index := range 2000 {
+		predicate := query.Predicate{Field: email.FieldSubject, Type: query.Text, Operator: query.OpMatch, Value: fmt.Sprint("dana", index)}
+		names.Children = append(names.Children, query.NewFilter(predicate))
+	}
+	callCount := 0
+	builder := criteriaBuilder{isSearchable: func(*query.Predicate) bool { callCount++; return false }}
+	assert.Empty(t, builder.buildKey(names))
+	assert.Equal(t, 1, callCount)
+}

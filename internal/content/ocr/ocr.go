@@ -142,23 +142,46 @@ func (r *Recognizer) FormatScope() string {
 // CanRenderPDF reports whether RecognizePage may be called.
 func (r *Recognizer) CanRenderPDF() bool { return r.renderer != nil }
 
+// waitingMonitors has a *source.Monitor as a key for each page that waits for processSlots.
+var waitingMonitors sync.Map
+
+// acquireProcessSlot waits for processSlots. release records progress for the caller and for all that wait, since the time of
+// the programs is no silence of their sources.
+func acquireProcessSlot(ctx context.Context) (release func(), _ error) {
+	monitor := source.GetMonitor(ctx)
+	waitingMonitors.Store(&monitor, nil)
+	defer waitingMonitors.Delete(&monitor)
+	if err := processSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() {
+		monitor.RecordProgress()
+		for waiting := range waitingMonitors.Range {
+			(*waiting.(*source.Monitor)).RecordProgress()
+		}
+		processSlots.Release(1)
+	}, nil
+}
+
 // RecognizeImage returns the text of an image for which CountPages is positive. An error is that of ctx or a
 // *source.Error, and says nothing about the image.
 func (r *Recognizer) RecognizeImage(ctx context.Context, image []byte) (Text, error) {
-	if err := processSlots.Acquire(ctx, 1); err != nil {
+	release, err := acquireProcessSlot(ctx)
+	if err != nil {
 		return Text{}, err
 	}
-	defer processSlots.Release(1)
+	defer release()
 	return r.recognize(ctx, image)
 }
 
 // RecognizePage is RecognizeImage for a page of a PDF, which count from 1.
 func (r *Recognizer) RecognizePage(ctx context.Context, document []byte, pageNumber int) (Text, error) {
 	const maxImageBytes = renderedPixels*renderedPixels + 1<<20
-	if err := processSlots.Acquire(ctx, 1); err != nil {
+	release, err := acquireProcessSlot(ctx)
+	if err != nil {
 		return Text{}, err
 	}
-	defer processSlots.Release(1)
+	defer release()
 	number := strconv.Itoa(pageNumber)
 	image, isComplete, err := r.renderer.run(ctx, document, maxImageBytes,
 		"-gray", "-cropbox", "-scale-to", strconv.Itoa(renderedPixels), "-f", number, "-l", number, "-")

@@ -146,3 +146,22 @@ func FuzzImageAndTable(f *testing.F) {
 		}
 	})
 }
+
+type progressMonitor struct {
+	source.Monitor
+	progressCount int
+}
+
+func (m *progressMonitor) RecordProgress() { m.progressCount++ }
+
+// The scheduler would otherwise report a long scan as a timeout of its source.
+func TestEachPageRecordsProgress(t *testing.T) {
+	recognizer := &Recognizer{tesseract: writeScript(t, "cat > /dev/null"), renderer: writeScript(t, "cat > /dev/null; echo P5")}
+	monitor := new(progressMonitor)
+	ctx := source.WithMonitor(t.Context(), monitor)
+	_, err := recognizer.RecognizeImage(ctx, nil)
+	require.NoError(t, err)
+	_, err = recognizer.RecognizePage(ctx, nil, 1)
+	require.NoError(t, err)
+	assert.Equal(t, 2, monitor.progressCount)
+}

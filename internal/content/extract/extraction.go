@@ -22,6 +22,8 @@ type extraction struct {
 	reservedBytes, remainingMemoryBytes       int
 	remainingTextBytes, remainingDecodedBytes int
 	fileCount, depth, ocrPageCount            int
+	// isListedAddress and isListedName hold the values of result.Parties.
+	isListedAddress, isListedName map[string]bool
 	// part is the innermost open part.
 	part *part
 }

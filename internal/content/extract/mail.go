@@ -158,8 +158,8 @@ func (x *extraction) readParsedMessage(message *email.Part) error {
 	if err := x.recordFailure(err); err != nil {
 		return err
 	}
-	x.result.Parties.Add(message.ListAllParties(content.Text))
-	x.result.Parties.Add(content.EnclosedParties)
+	x.addParties(message.ListAllParties(content.Text))
+	x.addParties(content.EnclosedParties)
 	for _, unsearchable := range content.UnsearchableParts {
 		x.result.UnsearchableParts = append(x.result.UnsearchableParts, prefix+unsearchable)
 	}
@@ -173,6 +173,26 @@ func (x *extraction) readParsedMessage(message *email.Part) error {
 		}
 	}
 	return nil
+}
+
+// addParties adds each address and name only once, since the messages of a mailbox file repeat them.
+func (x *extraction) addParties(added email.People) {
+	if x.isListedAddress == nil {
+		x.isListedAddress, x.isListedName = map[string]bool{}, map[string]bool{}
+	}
+	added.Addresses, added.Names = selectUnlisted(added.Addresses, x.isListedAddress), selectUnlisted(added.Names, x.isListedName)
+	x.result.Parties.Add(added)
+}
+
+// selectUnlisted returns the values that isListed lacks, and adds them to it. They are copies, which keep no header alive.
+func selectUnlisted(values []string, isListed map[string]bool) (unlisted []string) {
+	for _, value := range values {
+		if !isListed[value] {
+			value = strings.Clone(value)
+			isListed[value], unlisted = true, append(unlisted, value)
+		}
+	}
+	return unlisted
 }
 
 // extractMessage adds a part, whose name starts with prefix, for each attached file that the caller of ReadDocument does not read itself.

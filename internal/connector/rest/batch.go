@@ -10,7 +10,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/content/extract"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -74,7 +73,7 @@ func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, l
 	}
 	var builder record.Builder
 	var row source.Row
-	guard := match.NewGuard(ctx, extract.NewMemory(request.Memory))
+	guard := source.NewGuard(ctx, extract.NewMemory(request.Memory))
 	for index, listedRow := range listed.entries {
 		if drafts[index].fitTexts(guard, request.Residual); guard.Err() != nil {
 			return source.Cursor{}, getGuardError(ctx, guard)

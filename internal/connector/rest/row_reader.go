@@ -59,7 +59,7 @@ func (r *rowReader) completeRow(ctx context.Context, draft *rowDraft) error {
 	if err != nil {
 		return err
 	}
-	guard := match.NewGuard(ctx, r.extractor.Memory)
+	guard := source.NewGuard(ctx, r.extractor.Memory)
 	if draft.fitTexts(guard, r.residual); guard.Err() != nil {
 		return getGuardError(ctx, guard)
 	}
@@ -77,7 +77,7 @@ func (c *connector) selectCandidates(ctx context.Context, request source.PageReq
 	matcher := match.Compile(request.Residual.AssumeValues(func(name string) bool { return !c.isListedField(name) }, true))
 	var builder record.Builder
 	var listedRow record.Record
-	guard := match.NewGuard(ctx, extract.NewMemory(request.Memory))
+	guard := source.NewGuard(ctx, extract.NewMemory(request.Memory))
 	candidates := slices.DeleteFunc(slices.Clone(drafts), func(draft *rowDraft) bool {
 		draft.addEncodedReadings(guard, request.Residual)
 		return draft.buildRecord(&builder, &listedRow) != nil || !matcher.Match(&listedRow)
@@ -114,7 +114,10 @@ func runConcurrently[T any](ctx context.Context, limit int, inputs []T, run func
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(limit)
 	for _, input := range inputs {
-		group.Go(func() error { return run(ctx, input) })
+		group.Go(func() (err error) {
+			defer source.RecoverPanic(&err)
+			return run(ctx, input)
+		})
 	}
 	return group.Wait()
 }

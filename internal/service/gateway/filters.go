@@ -42,8 +42,8 @@ type filterAdaptor struct {
 	// schema is actualSchema with the rules that the walk has pinned.
 	schema    query.Schema
 	getFilter func() query.Filter
-	// getSplit serves a stream without conditions, of a source that pushes by field alone.
-	getSplit func() splitFilter
+	// getSplitter serves a stream without conditions.
+	getSplitter func() *plan.Splitter
 }
 
 // parseFilters returns the filters of request, and about the length that their JSON will have once they are bound.
@@ -101,12 +101,11 @@ func (f *requestFilter) divide(conditions query.Filter, connector source.Connect
 		return splitWhole(query.And(f.bind(), conditions), capabilities.Schema, connector), nil
 	}
 	adaptor := f.getAdaptor(connector)
-	if _, hasClassifier := source.As[source.PredicateClassifier](connector); conditions.Kind != query.KindTrue {
+	if conditions.Kind != query.KindTrue {
 		split = splitWhole(query.And(adaptor.getFilter(), f.adapt(clearRangeBounds(conditions), adaptor.schema)), adaptor.schema, connector)
-	} else if hasClassifier {
-		split = splitWhole(adaptor.getFilter(), adaptor.schema, connector)
 	} else {
-		split = adaptor.getSplit()
+		divided := adaptor.getSplitter().Divide(connector)
+		split = splitFilter{divided.Pushed, divided.Residual, divided.GetMatcher}
 	}
 	if name, isFound := split.pushed.FindUnsupportedField(capabilities.Schema); isFound {
 		return split, source.Errorf(api.SourceReconfigured, "it no longer searches the field %.64q as the entry says; %s", name, reprintAdvice)
@@ -137,7 +136,6 @@ func (f *requestFilter) getAdaptor(connector source.Connector) *filterAdaptor {
 	capabilities := connector.Capabilities()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	_, hasClassifier := source.As[source.PredicateClassifier](connector)
 	index := slices.IndexFunc(f.adaptors, func(known *filterAdaptor) bool {
 		return known.conjunctionsOnly == capabilities.ConjunctionsOnly && slices.Equal(known.actualSchema, capabilities.Schema)
 	})
@@ -150,13 +148,10 @@ func (f *requestFilter) getAdaptor(connector source.Connector) *filterAdaptor {
 			added.schema = append(added.schema, field)
 		}
 		added.getFilter = sync.OnceValue(func() query.Filter { return f.adapt(f.bind(), added.schema) })
+		added.getSplitter = sync.OnceValue(func() *plan.Splitter { return &plan.Splitter{Filter: added.getFilter(), Schema: added.schema} })
 		index, f.adaptors = len(f.adaptors), append(f.adaptors, added)
 	}
-	adaptor := f.adaptors[index]
-	if adaptor.getSplit == nil && !hasClassifier {
-		adaptor.getSplit = sync.OnceValue(func() splitFilter { return splitWhole(adaptor.getFilter(), adaptor.schema, connector) })
-	}
-	return adaptor
+	return f.adaptors[index]
 }
 
 // describeAdaptations returns what a source with actualSchema changes in the rules of the pinned fields. It is empty if nothing.

@@ -129,11 +129,10 @@ func (b criteriaBuilder) buildKey(filter query.Filter) string {
 		case b.searchesDateText && filter.Kind == query.KindAnd && child.Kind == query.KindPredicate && isTimePredicate(child.Predicate):
 			times = times.narrow(child.Predicate) // Only both bounds together give a key.
 		case !isCoveredByText(child, isTextTerm):
-			key := b.buildKey(child)
-			if key == "" && filter.Kind == query.KindOr {
-				return ""
+			operands = append(operands, b.buildKey(child))
+			if filter.Kind == query.KindOr && b.decidesOr(operands) {
+				return buildOr(operands...)
 			}
-			operands = append(operands, key)
 		case child.Predicate.Field == email.FieldAttachmentText:
 			operands = append(operands, attachmentKey)
 		}
@@ -157,6 +156,13 @@ func (b criteriaBuilder) buildKey(filter query.Filter) string {
 	default:
 		return b.buildTimeKey(getTimeRange(predicate))
 	}
+}
+
+// decidesOr reports whether further operands are useless, because the last accepts every message, or a guess is too long to be sent.
+// Any other key is completed, since stored positions may count the server's matches.
+func (b criteriaBuilder) decidesOr(operands []string) bool {
+	const checkInterval = 32
+	return operands[len(operands)-1] == "" || b.isGuess && len(operands)%checkInterval == 0 && len(buildOr(operands...)) > maxKeyBytes
 }
 
 // buildTimeKey accepts every message whose time is in times.

@@ -79,3 +79,14 @@ func TestPressureFailsARowAtTheNextWindow(t *testing.T) {
 	_, err = evaluateGuarded(t.Context(), t, refusing, `An ordinary\ttext`, "zebra")
 	require.NoError(t, err)
 }
+
+func TestCancelledRowIsNotEncoded(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	member := NewContent("text", reading.Text{Value: strings.Repeat("fee ", match.WindowBytes)})
+	member.Guard = match.NewGuard(ctx, nil)
+	filter := conformance.BindQuery(t, `regex("ze+bra")`, query.Schema{{Name: "text", Type: query.Text}})
+	var row record.Record
+	require.ErrorIs(t, Document{ID: "1", Members: []Member{member}}.BuildRow(&row, 64<<10, filter), context.Canceled)
+	assert.Empty(t, row.ID)
+}

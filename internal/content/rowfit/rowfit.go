@@ -80,6 +80,10 @@ type Document struct {
 // is never delivered and must decide each term, so it keeps all passages, and may exceed maxRowBytes by them.
 func (d Document) BuildRow(row *record.Record, maxRowBytes int, residual query.Filter) error {
 	err := d.fitRow(row, maxRowBytes, residual)
+	return cmp.Or(d.getGuardError(), err)
+}
+
+func (d Document) getGuardError() (err error) {
 	for index := range d.Members {
 		err = cmp.Or(d.Members[index].Guard.Err(), err)
 	}
@@ -98,6 +102,9 @@ func (d Document) fitRow(row *record.Record, maxRowBytes int, residual query.Fil
 	}
 	maxRowBytes -= markBytes * len(d.readings)
 	d = d.reduceMembers(maxRowBytes, residual)
+	if err := d.getGuardError(); err != nil {
+		return err
+	}
 	if err := d.encode(row, false); err != nil || (len(row.JSON) <= maxRowBytes && !slices.ContainsFunc(d.Members, Member.exceedsMaxBytes)) {
 		return err
 	}

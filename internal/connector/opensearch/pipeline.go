@@ -52,7 +52,10 @@ func (c *connector) loadPipelineFilters(ctx context.Context, m *mapping, indexBy
 			indexNamesByPipeline[pipeline] = append(indexNamesByPipeline[pipeline], name)
 		}
 	}
-	for _, pipeline := range slices.Sorted(maps.Keys(indexNamesByPipeline)) {
+	if len(indexNamesByPipeline) > 1 { // The cluster then runs none, so its own searches show every document.
+		return nil
+	}
+	for pipeline := range indexNamesByPipeline {
 		var definitionByName map[string]struct {
 			Processors []struct {
 				Filter *struct{ Query json.RawMessage } `json:"filter_query"`

@@ -109,6 +109,9 @@ func (f fixture) testDefaultPipeline(t *testing.T) {
 	f.Send(t, http.MethodPut, "/piped/_settings", `{"index.search.default_pipeline": "filtering"}`)
 	checkRowCount(subject.OpenConnector(t), 7)
 	checkRowCount(f.newSubject(t, "index: piped*"+keys).OpenConnector(t), 8)
+	// The cluster runs no pipeline for indexes whose defaults differ.
+	f.Send(t, http.MethodPut, "/piped-not/_settings", `{"index.search.default_pipeline": "shortening"}`)
+	checkRowCount(f.newSubject(t, "index: piped*"+keys).OpenConnector(t), 11)
 	conformance.RequireFailure(t, unprivileged.OpenConnector(t), source.PageRequest{}, api.SourceInvalidResponse, "cluster:admin/search/pipeline/get")
 }
 

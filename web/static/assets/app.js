@@ -201,8 +201,9 @@ class App {
 
   /** Shows a page from the back/forward cache only to the user who left it, who may have signed out since. */
   async #revalidateSession() {
+    const userId = this.#session?.user_id;
     const session = await fetchSession().catch(getProblem);
-    if ("user_id" in session && session.user_id === this.#session?.user_id) document.body.hidden = false;
+    if ("user_id" in session && session.user_id === userId) document.body.hidden = false;
     else location.reload();
   }
 
@@ -241,14 +242,14 @@ class App {
   }
 
   /**
-   * Searches every source that has conversations, whatever the form selects.
+   * Searches all sources, whatever the form selects. A selection of those with conversations would stay for the next search.
    * @param {string} thread
    */
   #showThread(thread) {
     const sources = this.#sources.filter(({ fields }) => fields.thread);
     this.#search({
       query: `thread:${quoteValue(thread)}`,
-      sources: sources.length > 0 ? sources.map(({ name }) => name) : undefined,
+      sources: undefined,
       order: sources.every(({ sortable }) => sortable) ? "oldest" : "interleave",
     });
   }

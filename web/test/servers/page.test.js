@@ -217,3 +217,31 @@ for (const name of ["live-mail", "live-table"]) {
     },
   );
 }
+
+test("a conversation is read from every mailbox, and its tags belong to the user who is signed in", async (context) => {
+  const user = await signIn(context, "investigator");
+  await user.submitRequest({ query: "kickback", sources: ["memos"] });
+  await user.rows.click();
+  await user.clickButton("hot");
+  await user.clickButton("Show conversation");
+  await user.waitForText("2 of 3 sources searched");
+  await user.waitForText("hot (1 of 2)");
+  assert.equal(await user.page.locator("#source-summary").textContent(), "All sources");
+  await user.waitUntilRecorded();
+
+  for (const [userName, summary] of [
+    ["colleague", "Tags or notes on 0 rows."],
+    ["investigator", "Tags or notes on 1 row."],
+  ]) {
+    await fetch(`${CONTROL_URL}/users/${userName}`);
+    const tab = await user.openTab(`${NODE_URL}/auth/login`);
+    await tab.page.locator("#user", { hasText: userName }).waitFor();
+    // Playwright keeps every tab focused.
+    await user.page.evaluate(() => window.dispatchEvent(new Event("focus")));
+    await user.page.locator("#user", { hasText: userName }).waitFor();
+    await user.waitUntilRecorded();
+    await user.clickButton("Tagged rows");
+    await user.waitForText(summary);
+    await user.pressKeys("Escape");
+  }
+});

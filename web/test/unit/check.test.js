@@ -91,7 +91,7 @@ test("the end of a check turns no page, and a page of new rows is seen once the 
   let finishSecondWalk = () => {};
   const rows = listIds(0, 120).map((id) => ({ ...HIDDEN_ROW, id }));
   const { session, review } = await startCheck(({ read_mode }) =>
-    read_mode ? new Promise((resolve) => (finishSecondWalk = () => resolve({}))) : { rows },
+    read_mode ? new Promise((resolve) => (finishSecondWalk = () => resolve({ rows }))) : { rows },
   );
   session.move(1);
   finishSecondWalk();
@@ -120,4 +120,21 @@ test("expressions that differ in the letter case of an escape have separate ledg
     (query) => new Review(new FakeLogStore(), "dana", query).logName,
   );
   assert.notEqual(digits, others);
+});
+
+test("a source whose second walk is short or capped is read again newest first", async () => {
+  const rows = ["a", "b", "c"].flatMap((source) => listIds(0, 2).map((id) => ({ source, id, fields: {} })));
+  const unavailable_sources = [{ source: "b", code: "invalid_response", detail: "response.max_results is 2" }];
+  /** @type {unknown[]} */
+  const reversedNames = [];
+  const { session } = await startCheck(({ order, sources }) => {
+    if (!order) return { rows };
+    if (order === "oldest") return { rows: rows.slice(1), stop_reason: "unavailable", unavailable_sources };
+    reversedNames.push(sources);
+    return { rows: [HIDDEN_ROW] };
+  }, rows);
+  assert.deepEqual(
+    [reversedNames, session.countFoundRows(), session.check?.result?.uncheckedNames],
+    [[["a", "b"]], 1, []],
+  );
 });

@@ -74,7 +74,7 @@ test("no row has the number 0", () => {
   assert.equal(formatRowRange(-1, 1), "Row -1");
 });
 
-test("the timeline has every month, or years if its rows are far apart", () => {
+test("the timeline has every month, or years if too many years have rows", () => {
   /** @param {Record<string, number>} counts */
   const describe = (counts) =>
     listPeriods(counts).map(({ label, from, to, count }) => `${label} ${from} ${to} ${count}`);
@@ -83,12 +83,19 @@ test("the timeline has every month, or years if its rows are far apart", () => {
     "Jan 2024 2024-01-01 2024-01-31 0",
     "Feb 2024 2024-02-01 2024-02-29 3",
   ]);
-  const years = describe({ "1970-01": 1, "2024-02": 3, "2024-12": 4 });
+  const months = describe({ "1970-12": 1, "2024-02": 3, "2024-12": 4 });
+  assert.deepEqual(
+    [months.length, months[0], months.at(-1)],
+    [13, "Dec 1970 1970-12-01 1970-12-31 1", "Dec 2024 2024-12-01 2024-12-31 4"],
+  );
+  const counts = Object.fromEntries(Array.from({ length: 15 }, (_, index) => [`${2010 + index}-02`, 3]));
+  const years = describe({ "1970-01": 1, ...counts, "2024-12": 4 });
   assert.deepEqual([years.length, years.at(-1)], [55, "2024 2024-01-01 2024-12-31 7"]);
-  assert.deepEqual(describe({ "0001-01": 1, "9999-12": 2 }), [
-    "0001 0001-01-01 0001-12-31 1",
-    "9999 9999-01-01 9999-12-31 2",
-  ]);
+  const extremes = describe({ "0001-01": 1, ...counts, "9999-12": 2 });
+  assert.deepEqual(
+    [extremes.length, extremes[0], extremes.at(-1)],
+    [17, "0001 0001-01-01 0001-12-31 1", "9999 9999-01-01 9999-12-31 2"],
+  );
   assert.deepEqual(describe({}), []);
 });
 

@@ -15,6 +15,7 @@ const PAGE_TERMS = {
 /** Quoted text is the user's own, such as a term or the name of a source. */
 const API_NAME_OR_QUOTE = new RegExp(String.raw`"(?:[^"\\]|\\.)*"|\b(?:${Object.keys(PAGE_TERMS).join("|")})\b`, "g");
 const MAX_DESCRIBED_FAILURES = 3;
+export const DAMAGED_ADDRESS_TEXT = "The address is cut or damaged. Copy the whole link.";
 
 /** @param {string} text */
 export function replaceApiNames(text) {
@@ -27,6 +28,8 @@ export function replaceApiNames(text) {
  * @returns {Api.Problem}
  */
 export function translateProblem(problem) {
+  if (problem.code === "invalid_token" && problem.detail?.includes("it is truncated"))
+    return { ...problem, detail: DAMAGED_ADDRESS_TEXT };
   const failures = problem.sources ?? [];
   const parts = failures
     .slice(0, MAX_DESCRIBED_FAILURES)

@@ -39,7 +39,7 @@ export function describeCountMismatch(screen, rowSurplus) {
   const droppedNames = listSourceNames(screen.listUnavailableSources().filter(({ code }) => code === "dropped"));
   const surplusText =
     droppedNames.length > 0
-      ? `The count leaves out ${formatNames(droppedNames)}, whose rows before the drop have row numbers.`
+      ? `The count leaves out ${formatNames(droppedNames)}, whose rows before the drop have row numbers. Rows may also have arrived, been deleted or come twice.`
       : "Rows have arrived since the count, or the row numbers include rows that were deleted or came twice.";
   const deficitText =
     "Rows have arrived behind your position, or were deleted after they were counted. “Check for new rows” lists the arrivals.";

@@ -1,5 +1,5 @@
 import { formatReferenceParameters } from "./address.js";
-import { translateProblem } from "./api-names.js";
+import { DAMAGED_ADDRESS_TEXT, translateProblem } from "./api-names.js";
 import { parseLosslessJson } from "./json.js";
 import { RetryBudget } from "./retry-budget.js";
 
@@ -157,7 +157,7 @@ async function fetchJson(path, body, signal) {
 /** @type {import("./screen.js").FetchPage} */
 export async function fetchPage({ record, isDamaged, ...request }, signal) {
   if (isDamaged) {
-    throw new ProblemError({ code: "invalid_token", detail: "The address is cut or damaged. Copy the whole link." });
+    throw new ProblemError({ code: "invalid_token", detail: DAMAGED_ADDRESS_TEXT });
   }
   if (!record) {
     return fetchJson("/v1/search?heartbeat=true", { ...request, profile: true }, signal).catch(async (error) => {

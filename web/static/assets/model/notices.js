@@ -1,6 +1,7 @@
 import { describeCountMismatch, describeMovedStart, describeOverlap } from "./arrivals.js";
 import { formatCount, formatNames, formatNumber } from "./format.js";
 import {
+  blocksPosition,
   buildSourceActions,
   isOutage,
   isPermanentFailure,
@@ -189,7 +190,7 @@ export function describeProblem({ code, detail }) {
     id: "problem",
     severity: "error",
     title: PROBLEM_TITLES[code] ?? "The search failed",
-    text: detail,
+    text: detail.replace(/^the /, "The "),
     actions,
   };
 }
@@ -255,7 +256,7 @@ function describeBackwardRefusal(
  * @returns {Action[]}
  */
 function listContinueActions({ bookmark, initialRequest, isBackward, isBackwardFirstPage, allowIncomplete }, failures) {
-  const permanentFailures = failures.filter(isPermanentFailure);
+  const permanentFailures = failures.filter(bookmark && !isBackward ? blocksPosition : isPermanentFailure);
   // Without any selected source the request would list none, which the API reads as all.
   if (permanentFailures.length === initialRequest.sources?.length) return [];
   if (permanentFailures.length > 0) return buildSourceActions(bookmark ? "drop" : "search_without", permanentFailures);
@@ -309,7 +310,7 @@ function describeBlock({ status, lastPage }, sources) {
  */
 function describeProgress({ status, lastPage, rows }, progress) {
   if (status !== "paused" && status !== "loading") return undefined;
-  let [title, text] = ["Searching", "Waiting for the server."];
+  let [title, text] = ["Searching", status === "paused" ? "No row has arrived yet." : "Waiting for the server."];
   if (lastPage?.stop_reason === "recovering") {
     title = "Finding your position again";
     text = "A source's cursor has expired. The same rows follow once it is recovered.";
@@ -332,13 +333,18 @@ function describeIncompleteness(screen, sources) {
   if (failures.length === 0 || !screen.lastPage) return undefined;
   // The notice of a blocked or refused screen already offers the restart.
   const restartable = screen.status === "done" ? listRestartable(failures, sources) : [];
+  const outages = failures.filter(isOutage);
+  const outlook = outages.some(blocksPosition)
+    ? "A source whose position is lost or that you may not read gives no more rows."
+    : "Rows of an unavailable source come on later pages, once it answers.";
   return {
     id: "incomplete",
     severity: "warning",
     title: "This page is incomplete",
-    text: failures.some(isOutage)
-      ? `Rows of an unavailable source come on later pages, once it answers.${explainRestart(restartable)}`
-      : "The search continues without these sources. Their remaining rows never come.",
+    text:
+      outages.length > 0
+        ? `${outlook} Any source that fails is passed over and listed here.${explainRestart(restartable)}`
+        : "The search continues without these sources. Their remaining rows never come.",
     failures,
     actions: buildSourceActions("restart", restartable),
   };

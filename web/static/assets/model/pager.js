@@ -10,6 +10,7 @@ import { ScreenCache } from "./screen-cache.js";
  *
  * @typedef {object} Move How a screen was reached from an adjacent one.
  * @property {Api.Row[]} [laterRows] The rows of the screen that Previous has left.
+ * @property {Pager["backwardMove"]} [backwardMove]
  * @property {boolean} [isReachedForward]
  * @property {boolean} [isFirstVisit]
  * @property {boolean} [replacesEntry]
@@ -53,6 +54,8 @@ export class Pager {
   reviewRow;
   /** The moves that wait for a token: forward if positive, backward if negative. */
   pendingStepCount = 0;
+  /** @type {{rowOffset: number, stepCount: number} | undefined} The last screen with rows that Previous has left, and how often. */
+  backwardMove;
   /** True after an attempt to go back from a screen whose predecessor is unknown. */
   isPreviousUnknown = false;
   /** @type {Revalidation | undefined} Set while screen has rows that were received before it became current. */
@@ -85,11 +88,11 @@ export class Pager {
 
   /**
    * The token of the screen before screen. Once rows have changed, a stored token no longer ends where screen starts,
-   * so the server's token comes first unless the rows that were read are still in memory.
+   * so the server's token comes first unless the rows that were read are still in memory and screen has not changed.
    */
   get previousToken() {
     const storedToken = this.#storedPrevious?.page_token;
-    if (this.#cache.hasFreshScreen(storedToken)) return storedToken;
+    if (!this.reviewRow && this.#cache.hasFreshScreen(storedToken)) return storedToken;
     const isKnown = !this.#isLoadingPrevious && !this.screen?.isSeekingStart && !this.screen?.isAtStart;
     return isKnown ? (this.screen?.previousToken ?? storedToken) : undefined;
   }
@@ -213,7 +216,9 @@ export class Pager {
   /** @param {string} previousToken */
   #showPrevious(previousToken) {
     const target = { page_token: previousToken, ...(this.screen?.followsFirstPage && { isFirstPage: true }) };
-    this.#showAdjacentScreen(target, this.#storedPrevious?.digest, { laterRows: this.screen?.rows });
+    const origin = this.screen?.lastPage ? { rowOffset: this.screen.rowOffset, stepCount: 0 } : this.backwardMove;
+    const backwardMove = origin && { ...origin, stepCount: origin.stepCount + 1 };
+    this.#showAdjacentScreen(target, this.#storedPrevious?.digest, { laterRows: this.screen?.rows, backwardMove });
   }
 
   /**
@@ -285,8 +290,9 @@ export class Pager {
   }
 
   /** @param {Move} move */
-  #startVisit({ laterRows = [], isReachedForward = false, isFirstVisit = false } = {}) {
+  #startVisit({ laterRows = [], isReachedForward = false, isFirstVisit = false, backwardMove } = {}) {
     this.visitId++;
+    this.backwardMove = backwardMove;
     [this.#laterRows, this.isReachedForward, this.isFirstVisit] = [laterRows, isReachedForward, isFirstVisit];
   }
 

@@ -69,6 +69,14 @@ export function isPermanentFailure(failure) {
 }
 
 /**
+ * Reports whether the position of the source of failure is lost or unusable, so that no later page has its rows.
+ * @param {Api.SourceFailure} failure
+ */
+export function blocksPosition(failure) {
+  return isPermanentFailure(failure) || LOST_POSITION_CODES.has(failure.code);
+}
+
+/**
  * Lists the failures whose sources can be read again from their start. A retired source cannot.
  * @param {Api.SourceFailure[]} failures
  * @param {{name: string}[]} sources The sources that the user may read.

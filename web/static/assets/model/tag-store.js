@@ -59,6 +59,8 @@ export class TagStore {
   #pendingTable = new RowStateTable();
   /** @type {Set<string>} In the order of their first use, so that the number of a tag does not change. */
   #tags = new Set(DEFAULT_TAGS);
+  /** @type {Set<string> | undefined} Computed on demand after a change. */
+  #usedTags;
   #logName = "";
   /** @type {string[]} */
   #legacyLogNames = [];
@@ -147,6 +149,7 @@ export class TagStore {
   #setPendingChanges(changes) {
     [this.#pendingChanges, this.#pendingTable] = [changes, new RowStateTable()];
     this.#applyChanges(this.#pendingTable, changes);
+    this.#usedTags = undefined;
     this.#onChange();
   }
 
@@ -191,6 +194,12 @@ export class TagStore {
 
   listTags() {
     return [...this.#tags];
+  }
+
+  /** Returns the default tags and those that some row has. */
+  getUsedTags() {
+    if (this.#tags.size === DEFAULT_TAGS.length) return this.#tags;
+    return (this.#usedTags ??= new Set([...DEFAULT_TAGS, ...this.listEntries().flatMap(({ tags }) => tags)]));
   }
 
   /** @param {RecordReference} reference */

@@ -7,14 +7,15 @@ const TRANSIENT_CODES = new Set(["network_error", "overloaded", "token_too_new"]
 /** @typedef {"" | "source" | "custodian"} GroupName */
 
 /**
- * Returns the lines of text that are not blank, with their numbers.
+ * Returns the lines of text that are not blank, with their numbers. It omits a repeat, beside which no row would be unique.
  * @param {string} text
  */
 export function splitTerms(text) {
+  const terms = new Set([""]);
   return text
     .split(/\r\n?|\n/)
     .map((line, index) => ({ term: line.trim(), lineNumber: index + 1 }))
-    .filter(({ term }) => term);
+    .filter(({ term }) => !terms.has(term) && terms.add(term));
 }
 
 /** A count of many terms within one search. */

@@ -1,6 +1,6 @@
 import { buildFormValues, buildRequest } from "./search-request.js";
 
-/** A timeline with more months than this shows years, and one with more years only those that have rows. */
+/** A timeline with more periods than this omits the years without rows. If the months are still too many, it shows years. */
 const MAX_PERIOD_COUNT = 144;
 const MONTH_FORMAT = new Intl.DateTimeFormat("en-US", { month: "short", year: "numeric", timeZone: "UTC" });
 
@@ -20,11 +20,13 @@ export function listPeriods(countsByMonth) {
     .sort((left, right) => left.index - right.index);
   if (months.length === 0) return [];
   const [firstMonth, lastMonth] = [months[0].index, months[months.length - 1].index];
-  const length = lastMonth - firstMonth < MAX_PERIOD_COUNT ? 1 : 12;
+  const years = new Set(months.map(({ index }) => Math.floor(index / 12)));
+  const length = Math.min(lastMonth - firstMonth + 1, 12 * years.size) <= MAX_PERIOD_COUNT ? 1 : 12;
+  const hasEveryYear = (lastMonth - firstMonth) / length < MAX_PERIOD_COUNT;
   /** @type {Map<number, number>} */
   const counts = new Map();
-  if ((lastMonth - firstMonth) / length < MAX_PERIOD_COUNT) {
-    for (let start = firstMonth - (firstMonth % length); start <= lastMonth; start += length) counts.set(start, 0);
+  for (let start = firstMonth - (firstMonth % length); start <= lastMonth; start += length) {
+    if (hasEveryYear || years.has(Math.floor(start / 12))) counts.set(start, 0);
   }
   for (const { index, count } of months)
     counts.set(index - (index % length), (counts.get(index - (index % length)) ?? 0) + count);

@@ -1,6 +1,6 @@
 import { needsArrivalReminder } from "../model/arrivals.js";
 import { listExamples, listFields } from "../model/catalog.js";
-import { formatCount, formatRowRange, formatStartTime } from "../model/format.js";
+import { formatCount, formatNumber, formatRowRange, formatStartTime, getRowNumber } from "../model/format.js";
 import { formatListedRange } from "../model/ledger/notices.js";
 import { describeCoverage } from "../model/source-report.js";
 import { createElement, getElement } from "./dom.js";
@@ -31,7 +31,7 @@ function setEnabled(id, isEnabled) {
  * @param {import("../model/pager.js").Pager} pager
  * @param {CheckSession} checks
  */
-function describeRows({ screen, pendingStepCount }, checks) {
+function describeRows({ screen, pendingStepCount, backwardMove }, checks) {
   if (checks.listedRows) return formatListedRange(checks);
   if (!screen?.isSearch) return "";
   const { rows, rowOffset, status, isLast } = screen;
@@ -43,8 +43,19 @@ function describeRows({ screen, pendingStepCount }, checks) {
     return (
       formatRowRange(rowOffset, rows.length, isLast && rowOffset >= 0 ? rowOffset + rows.length : undefined) + pending
     );
-  if (status === "loading") return `Searching…${pending}`;
-  return status === "done" ? "No rows" : "";
+  return describeMissingRows(status, pending, backwardMove);
+}
+
+/**
+ * @param {Screen["status"]} status That of a screen without rows.
+ * @param {string} pendingText
+ * @param {import("../model/pager.js").Pager["backwardMove"]} backwardMove
+ */
+function describeMissingRows(status, pendingText, backwardMove) {
+  if (status === "loading") return `Searching…${pendingText}`;
+  if (status === "done") return "No rows";
+  if (!backwardMove) return "";
+  return `${formatCount(backwardMove.stepCount, "page")} before row ${formatNumber(getRowNumber(backwardMove.rowOffset))}`;
 }
 
 /**

@@ -125,6 +125,7 @@ export class QueryBox {
   #accept({ text, caret }) {
     this.text = text;
     this.#input.setSelectionRange(caret, caret);
+    this.#input.dispatchEvent(new Event("input", { bubbles: true }));
     this.closeSuggestions();
     if (text[caret - 1] === ":") this.#suggest(false);
   }

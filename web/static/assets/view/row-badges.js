@@ -29,7 +29,7 @@ export function listBadges({ rows, earlierRowNumber, isDisplaced, isNew }) {
       rows.some((row) => row.late),
       "Late",
       "warning",
-      "Its source was unavailable, so it follows rows that sort later.",
+      "It follows rows that sort later, because it has just arrived, has no time, or its source was unavailable.",
     ],
     [
       isDisplaced || rows.some((row) => row.may_repeat),

@@ -91,7 +91,8 @@ export class SearchForm {
     const [searched, typed] = [this.#searchedText, this.#queryBox.text].map(
       (text) => text?.replace(/\s+/g, " ").trim() || "*",
     );
-    getElement("searched-query", HTMLElement).hidden = !this.#searchedText || searched === typed;
+    const statement = getElement("searched-query", HTMLElement);
+    [statement.hidden, statement.title] = [!this.#searchedText || searched === typed, searched];
     getElement("searched-text", HTMLElement).textContent = searched;
   }
 

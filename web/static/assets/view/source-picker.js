@@ -19,19 +19,28 @@ export class SourcePicker {
   #selection;
   /** @type {Set<string>} */
   #failingNames = new Set();
+  /** True if the user has changed ticks, and has neither applied nor discarded them. */
+  #isEdited = false;
 
   /** @param {() => void} onApply */
   constructor(onApply) {
     this.#filter.addEventListener("input", () => this.#applyFilter());
-    this.#list.addEventListener("change", () => this.#renderCounts());
+    this.#filter.addEventListener("keydown", (event) => {
+      if (event.key === "Enter" && !event.isComposing) this.#selectFilteredOptions();
+    });
+    this.#list.addEventListener("change", () => this.#recordEdit());
     this.#selectButton.addEventListener("click", () => this.#selectVisibleOptions());
     getElement("clear-sources", HTMLElement).addEventListener("click", () => this.#clearOptions());
-    this.#popover.addEventListener("beforetoggle", () => this.#resetOptions());
+    window.addEventListener("keydown", ({ key }) => void (this.#isEdited &&= key !== "Escape"), { capture: true });
+    this.#popover.addEventListener("beforetoggle", () => {
+      // A click outside keeps the ticks. The search waits until the popover has closed.
+      if (this.#isEdited && this.#adoptCheckedNames()) queueMicrotask(onApply);
+      this.#resetOptions();
+    });
     this.#popover.addEventListener("toggle", (event) => event.newState === "open" && this.#pollHealth());
     this.#popover.addEventListener("submit", (event) => {
       event.preventDefault();
-      const names = this.#listCheckedNames();
-      this.selection = names.length === this.#options.length ? undefined : names;
+      this.#adoptCheckedNames();
       this.#popover.hidePopover();
       onApply();
     });
@@ -79,13 +88,33 @@ export class SourcePicker {
     return this.#options.filter(({ checkbox }) => checkbox.checked).map(({ name }) => name);
   }
 
+  /** Makes the checked sources the selection, unless there is none, and reports whether that has changed it. */
+  #adoptCheckedNames() {
+    const [names, earlier] = [this.#listCheckedNames(), this.#selection];
+    this.#isEdited = false;
+    if (names.length > 0) this.selection = names.length === this.#options.length ? undefined : names;
+    return String(earlier?.toSorted()) !== String(this.#selection?.toSorted());
+  }
+
+  #recordEdit() {
+    this.#isEdited = true;
+    this.#renderCounts();
+  }
+
+  /** Replaces the ticks by the options that the filter shows, unless the user has set some. */
+  #selectFilteredOptions() {
+    if (!this.#filter.value.trim() || (this.#isEdited && this.#listCheckedNames().length > 0)) return;
+    for (const { checkbox, label } of this.#options) checkbox.checked = !label.hidden;
+    this.#renderCounts();
+  }
+
   /** Failing sources come first. The order is not updated while the list is open, so that no option moves under the pointer. */
   #resetOptions() {
     const getRank = (/** @type {{name: string}} */ { name }) => (this.#failingNames.has(name) ? 0 : 1);
     const sorted = this.#options.toSorted((left, right) => getRank(left) - getRank(right));
     this.#list.replaceChildren(...sorted.map(({ label }) => label));
     for (const { name, checkbox } of this.#options) checkbox.checked = this.#selection?.includes(name) ?? true;
-    this.#filter.value = "";
+    [this.#filter.value, this.#isEdited] = ["", false];
     this.#applyFilter();
   }
 
@@ -99,7 +128,7 @@ export class SourcePicker {
   /** Also clears the options that the filter hides. */
   #clearOptions() {
     for (const { checkbox } of this.#options) checkbox.checked = false;
-    this.#renderCounts();
+    this.#recordEdit();
   }
 
   /** Adds the visible options to a partial selection, and narrows a full one to them. */
@@ -107,7 +136,7 @@ export class SourcePicker {
     const isPartial = this.#listCheckedNames().length < this.#options.length;
     for (const { checkbox, label } of this.#options)
       checkbox.checked = !label.hidden || (isPartial && checkbox.checked);
-    this.#renderCounts();
+    this.#recordEdit();
   }
 
   #renderCounts() {

@@ -68,7 +68,11 @@ export class TagEditor {
   /** @param {Api.Row} row */
   showRow(row) {
     const reference = getReference(row);
-    if (JSON.stringify(reference) !== JSON.stringify(this.#reference)) this.#saveNote();
+    const isOtherRow = JSON.stringify(reference) !== JSON.stringify(this.#reference);
+    if (isOtherRow) {
+      this.#saveNote();
+      this.#newTag.value = "";
+    }
     [this.#reference, this.#row] = [reference, row];
     const [entry, tags] = [this.#store.getEntry(reference), this.#store.listTags()];
     this.element.hidden = !this.#store.isOpen;
@@ -79,9 +83,12 @@ export class TagEditor {
     tags.forEach((tag, index) => {
       const button = this.#buttons.children[index] ?? this.#buttons.appendChild(createElement("button"));
       const isSet = entry.tags.includes(tag);
+      // The button of an unused tag stays while its row is open, so that a removal can be undone.
+      const wasShown = !isOtherRow && button.textContent === tag && !button.hasAttribute("hidden");
       if (button.textContent !== tag) button.textContent = tag;
       Object.assign(button, {
         className: "chip",
+        hidden: !wasShown && !this.#store.getUsedTags().has(tag),
         title: index < 9 ? `Tag (${index + 1})` : "",
         ariaPressed: String(isSet),
         onclick: () => this.#store.setTag(reference, tag, !isSet, row),

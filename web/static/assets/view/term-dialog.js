@@ -21,6 +21,11 @@ function listRemarks({ skipped_sources = [], notices = [], unread_rows, too_many
   ];
 }
 
+/** @param {Api.SearchRequest} request */
+function formatSearch({ query, sources }) {
+  return JSON.stringify([query, sources?.toSorted()]);
+}
+
 /** The dialog that counts a list of terms within the search of the form. */
 export class TermDialog {
   #dialog = getElement("term-report", HTMLDialogElement);
@@ -30,6 +35,8 @@ export class TermDialog {
   #report = new TermReport(streamLines, () => this.#render());
   /** @type {ReturnType<typeof splitTerms>} The lines of the report. */
   #lines = [];
+  /** @type {{formText: string, scope: Api.SearchRequest} | undefined} What a click on a term has put into the form. */
+  #termSearch;
   #options;
 
   /**
@@ -47,7 +54,7 @@ export class TermDialog {
     getElement("term-form", HTMLElement).onsubmit = (event) => {
       event.preventDefault();
       this.#lines = splitTerms(this.#terms.value);
-      void report.start({ ...options.getScope(), terms: this.#lines.map(({ term }) => term) });
+      void report.start({ ...this.#getScope(), terms: this.#lines.map(({ term }) => term) });
     };
     getElement("pause-terms", HTMLElement).onclick = ignoreDoubleClick(() =>
       report.canResume ? void report.resume() : report.pause(),
@@ -57,6 +64,13 @@ export class TermDialog {
       saveFile(new Blob([report.formatCsv(this.#groupName)]), "term-report.csv");
     this.#fileInput.onchange = () => void this.#loadFile();
     this.#groupSelect.onchange = () => this.#render();
+  }
+
+  /** Returns the search of the form, or the scope of the report while the form holds the search for one of its terms. */
+  #getScope() {
+    const request = this.#options.getScope();
+    if (this.#termSearch?.formText !== formatSearch(request)) this.#termSearch = undefined;
+    return this.#termSearch?.scope ?? request;
   }
 
   get #groupName() {
@@ -76,7 +90,7 @@ export class TermDialog {
 
   #render() {
     const { status, counts, canResume } = this.#report;
-    const { query, sources } = this.#options.getScope();
+    const { query, sources } = this.#getScope();
     getElement("term-scope", HTMLElement).textContent = `${query}${sources ? ` in ${formatNames(sources)}` : ""}`;
     const pauseButton = getElement("pause-terms", HTMLElement);
     [pauseButton.hidden, pauseButton.textContent] = [
@@ -155,5 +169,6 @@ export class TermDialog {
       query: text + (custodian === undefined ? "" : owner),
       sources: source ? [source] : sources,
     });
+    this.#termSearch = { formText: formatSearch(this.#options.getScope()), scope: { query, sources } };
   }
 }

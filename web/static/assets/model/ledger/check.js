@@ -3,7 +3,7 @@ import { isPermanentFailure, listSourceNames } from "../source-failures.js";
 import { getOwnerId } from "../storage-owner.js";
 import { CheckLog } from "./check-log.js";
 import { Pass } from "./pass.js";
-import { hasOutage, isLastingRefusal, listFieldSources, listUnwalkedNames } from "./second-walk.js";
+import { finishGroup, hasOutage, isLastingRefusal, listFieldSources } from "./second-walk.js";
 
 const PAGE_SIZE = 1000;
 /** The check holds the content of the rows that it has found, so it pauses until the user has seen some of them. */
@@ -19,6 +19,9 @@ export const MAX_FOUND_ROW_COUNT = 1000;
  * @property {string[]} unreadNames The selected sources that a walk does not read to their end.
  * @property {string[]} secondWalkNames The sources that still need a second walk.
  * @property {number} [groupSize] How many of them the present walk reads, if a token has no space for all.
+ * @property {Map<string, number>} [missingCounts] By source, the rows of the first walk less those of the second.
+ * @property {string[]} [shortNames] The sources whose second walk has ended early, as at a result cap.
+ * @property {boolean} [isReversed] True once the second walk reads those sources newest first.
  * @property {"first" | "second" | "end"} walk
  * @property {string} [token] Continues that walk.
  */
@@ -220,7 +223,7 @@ export class Check {
     const start = {
       query: this.#request.query,
       sources,
-      ...(walk === "second" && { order: "oldest", read_mode: "sequential" }),
+      ...(walk === "second" && { order: position.isReversed ? "newest" : "oldest", read_mode: "sequential" }),
     };
     let result = await sendRequest(token ? { page_token: token, ...this.#changes } : start);
     // A query is invalid unless some selected source has each of its fields, so such sources are selected and dropped.
@@ -248,21 +251,16 @@ export class Check {
    * @returns {CheckPosition}
    */
   #finishWalk(position, response) {
-    const { walk, token, unreadNames, secondWalkNames, groupSize = secondWalkNames.length } = position;
+    const { token, secondWalkNames, groupSize = secondWalkNames.length } = position;
     const isTooLarge = !token && response && "code" in response && response.code === "token_budget_exceeded";
     if (isTooLarge && groupSize > 1) return { ...position, groupSize: groupSize >> 1 };
-    const isSecond = walk === "second";
-    const unwalkedNames = isSecond && response ? listUnwalkedNames(this.#listWalkSources(position), response) : [];
-    const remainingNames = isSecond
-      ? secondWalkNames.slice(groupSize)
-      : secondWalkNames.filter((name) => !this.#sources.some((info) => info.name === name && !info.sortable));
-    return {
-      ...position,
-      token: undefined,
-      unreadNames: [...unreadNames, ...unwalkedNames],
-      secondWalkNames: remainingNames,
-      walk: remainingNames.length > 0 ? "second" : "end",
-    };
+    const isSortable = (/** @type {string} */ name) =>
+      !this.#sources.some((info) => info.name === name && !info.sortable);
+    const next =
+      position.walk === "second"
+        ? finishGroup(position, this.#listWalkSources(position), response)
+        : { ...position, secondWalkNames: secondWalkNames.filter(isSortable) };
+    return { ...next, token: undefined, walk: next.secondWalkNames.length > 0 ? "second" : "end" };
   }
 
   /**
@@ -294,12 +292,15 @@ export class Check {
    * @param {boolean} isLast
    * @returns {Partial<CheckPosition>}
    */
-  #describeProgress({ walk, rowCount, unreadNames, secondWalkNames }, page, isLast) {
-    if (walk !== "first") return { rowCount: rowCount + page.rows.length };
+  #describeProgress({ walk, rowCount, unreadNames, secondWalkNames, missingCounts }, page, isLast) {
+    const counts = { rowCount: rowCount + page.rows.length, missingCounts: new Map(missingCounts) };
+    for (const { source } of page.rows)
+      counts.missingCounts.set(source, (counts.missingCounts.get(source) ?? 0) + (walk === "first" ? 1 : -1));
+    if (walk !== "first") return counts;
     const failures = isLast ? [...page.unavailable_sources, ...(page.skipped_sources ?? [])] : [];
     const isInterleave = (this.#request.order ?? "interleave") === "interleave";
     return {
-      rowCount: rowCount + page.rows.length,
+      ...counts,
       unreadNames: [...new Set([...unreadNames, ...listSourceNames(failures)])],
       secondWalkNames: [...new Set([...secondWalkNames, ...((isInterleave && page.unverified_sources) || [])])],
     };

@@ -36,15 +36,36 @@ export function listFieldSources(group, otherSources) {
 }
 
 /**
- * Returns those of sourceNames that the last response of their walk does not prove to be read to their end.
- * @param {string[]} sourceNames
+ * Returns what the last response of a walk proves of a source.
+ * @param {string} sourceName
  * @param {Api.Page | Api.Problem} response
  */
-export function listUnwalkedNames(sourceNames, response) {
+function classifyWalk(sourceName, response) {
   const isPage = "rows" in response;
   const failures = isPage ? [...response.unavailable_sources, ...(response.skipped_sources ?? [])] : response.sources;
-  return sourceNames.filter((name) => {
-    const failure = failures?.find(({ source }) => source === name);
-    return failure ? !RESULT_CAP_DETAILS.some((detail) => failure.detail.includes(detail)) : !isPage;
-  });
+  const failure = failures?.find(({ source }) => source === sourceName);
+  if (!failure) return isPage ? "read" : "unread";
+  return RESULT_CAP_DETAILS.some((detail) => failure.detail.includes(detail)) ? "capped" : "unread";
+}
+
+/**
+ * Returns position after one group of the second walk. A source whose walk was short is read newest first after all
+ * groups, since rows without a time may lie at the end that it lacks.
+ * @param {import("./check.js").CheckPosition} position
+ * @param {string[]} groupNames
+ * @param {Api.Page | Api.Problem | undefined} response It is undefined if groupNames is empty.
+ * @returns {import("./check.js").CheckPosition}
+ */
+export function finishGroup(position, groupNames, response) {
+  const { secondWalkNames, groupSize = secondWalkNames.length, missingCounts, isReversed } = position;
+  const [unreadNames, shortNames] = [[...position.unreadNames], [...(position.shortNames ?? [])]];
+  for (const name of groupNames) {
+    const outcome = response && classifyWalk(name, response);
+    if (outcome === "unread") unreadNames.push(name);
+    else if (outcome === "capped" || (missingCounts?.get(name) ?? 0) > 0) shortNames.push(name);
+  }
+  const next = { ...position, unreadNames, shortNames, secondWalkNames: secondWalkNames.slice(groupSize) };
+  return next.secondWalkNames.length > 0 || isReversed
+    ? next
+    : { ...next, secondWalkNames: shortNames, isReversed: true };
 }

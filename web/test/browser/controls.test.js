@@ -89,7 +89,7 @@ test("on a phone, long tags fit and a notice leaves room for rows", async (conte
   for (const suffix of "abcd") await demo.startOutage(context, `tickets-${suffix}`);
   await user.page.goto(demo.url);
   await user.search("*");
-  await user.clickButton("Continue without them");
+  await user.clickButton(/^Continue without/);
   await user.waitForText("This page is incomplete");
   await user.waitUntilLoaded();
   await user.rows.nth(20).scrollIntoViewIfNeeded();

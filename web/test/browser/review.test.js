@@ -93,12 +93,33 @@ test("a match is marked in any field and at any length, and unreadable parts are
 test("a click opens its row although the marks arrive while the button is down", async (context) => {
   const user = await openPage(context);
   await user.page.route("**/v1/explain", async (route) => {
+    // A total that arrives between the next two steps would put another row under the pointer.
+    await user.waitForText("Recount");
     await user.rows.locator(".row-snippet").last().hover();
     await user.page.mouse.down();
     await route.continue();
   });
   await user.submitRequest({ query: "zebra", sources: ["letters"] });
   await user.rows.locator("mark").first().waitFor();
+  await user.page.mouse.up();
+  assert.ok(await user.detail.isVisible());
+  assert.equal(await user.detail.getByRole("heading").textContent(), "Scan");
+});
+
+test("a click opens its row although the total moves the rows while the button is down", async (context) => {
+  const user = await openPage(context);
+  const snippet = user.rows.locator(".row-snippet").last();
+  let pressedBox;
+  await user.page.route("**/v1/count", async (route) => {
+    await user.rows.nth(2).waitFor();
+    await snippet.hover();
+    await user.page.mouse.down();
+    pressedBox = await snippet.boundingBox();
+    await route.continue();
+  });
+  await user.submitRequest({ query: "zebra", sources: ["letters"] });
+  await user.waitForText("Recount");
+  assert.notDeepEqual(await snippet.boundingBox(), pressedBox);
   await user.page.mouse.up();
   assert.ok(await user.detail.isVisible());
   assert.equal(await user.detail.getByRole("heading").textContent(), "Scan");

@@ -8,6 +8,8 @@ import { createBadge, listBadges } from "./row-badges.js";
 
 /** @typedef {import("../model/copies.js").RowGroup} RowGroup */
 
+const MAX_CLICK_DISTANCE_PIXELS = 4;
+
 /**
  * @param {RowGroup} left
  * @param {RowGroup} right
@@ -169,6 +171,22 @@ export class ResultList {
     }
   }
 
+  /**
+   * A late total or notice can move row away while the button is down, and the browser then sends it no click.
+   * @param {MouseEvent} press
+   * @param {Api.Row} row
+   */
+  #trackPress(press, row) {
+    /** @param {MouseEvent} release */
+    const openMovedRow = ({ target, screenX, screenY }) => {
+      const index = this.#groups.findIndex(({ rows }) => rows[0] === row);
+      const isStationary = Math.hypot(screenX - press.screenX, screenY - press.screenY) <= MAX_CLICK_DISTANCE_PIXELS;
+      const hasMoved = target instanceof Node && this.#listbox.children[index]?.contains(target) === false;
+      if (isStationary && hasMoved) this.openDetail(index);
+    };
+    if (press.button === 0 && press.detail < 2) document.addEventListener("mouseup", openMovedRow, { once: true });
+  }
+
   /** @param {number} index */
   #createOption(index) {
     const group = this.#groups[index];
@@ -177,9 +195,10 @@ export class ResultList {
     const createPart = (part) =>
       createElement("span", { className: `row-${part}`, dir: "auto" }, createMarkedText(summary[part]));
     const onclick = () => this.openDetail(index);
+    const onmousedown = (/** @type {MouseEvent} */ event) => this.#trackPress(event, group.rows[0]);
     return createElement(
       "li",
-      { id: `row-${index}`, className: "row", role: "option", ariaSelected: "false", onclick },
+      { id: `row-${index}`, className: "row", role: "option", ariaSelected: "false", onclick, onmousedown },
       createSourceLabel(group.rows[0].source),
       createPart("author"),
       createElement("span", { className: "row-text" }, createPart("title"), createPart("snippet")),

@@ -1,6 +1,7 @@
 package pinning_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,6 +29,16 @@ func TestAnotherAccountOfARESTSourceVoidsItsPositions(t *testing.T) {
 	assert.False(t, isRefused(formatEntry(oauth2+"client_id: a, client_secret: a}"), formatEntry(oauth2+"client_id: a, client_secret: b}")))
 	assert.False(t, isRefused(dana, formatEntry("basic: {username: Dana, password: second}")))
 	assert.False(t, isRefused(formatEntry("basic: {username: key1, password: X}"), formatEntry("basic: {username: key2, password: X}")), "a key as the name")
+	for _, format := range []string{
+		"username: 1971800d4d82861d8f2c1651fea4d21%d, password: api_token", "username: ghp_Ab3dEf6hIj9kLm2nOp5qRs8%d, password: x-oauth-basic",
+		"username: SK1971800d4d82861d8f2c165%d, password: secret%[1]d",
+	} {
+		assert.False(t, isRefused(formatEntry(fmt.Sprintf("basic: {"+format+"}", 1)), formatEntry(fmt.Sprintf("basic: {"+format+"}", 2))), format)
+	}
+	for _, format := range []string{"legal_hold_integration_0%d", "reader20240301%d@north.example", "svc%d"} {
+		format = "basic: {username: " + format + ", password: first}"
+		assert.True(t, isRefused(formatEntry(fmt.Sprintf(format, 1)), formatEntry(fmt.Sprintf(format, 2))), format)
+	}
 
 	declaration := "\nscope_id: " + pinning.GetScopeID(parseEntry(t, "rest", dana))
 	assert.False(t, isRefused(dana, dana+declaration))

@@ -16,6 +16,9 @@ var defaultPortByScheme = map[string]string{"http": ":80", "https": ":443"}
 // derivedIDPattern matches a result of deriveAccountScopeID that has an account, and captures the hash of the address.
 var derivedIDPattern = regexp.MustCompile(`^([0-9a-f]{8})-u[0-9a-f]{4}$`)
 
+// apiKeyPattern matches a user name that is no mail address, and has a long run of letters and digits, or a UUID.
+var apiKeyPattern = regexp.MustCompile(`^[^@]*([0-9A-Za-z]{24}|[0-9a-f-]{36})[^@]*$`)
+
 // GetScopeID returns the scope_id of a REST entry. Without one it returns a hash of the entry's address and of its constant
 // parameters and headers, and one of its account, so declaring that value keeps every position.
 func GetScopeID(settings *config.Source) string {
@@ -34,15 +37,15 @@ func RemoveAccountHash(scopeID string) string {
 }
 
 // deriveAccountScopeID is deriveScopeID, followed by a hash of the user name or the OAuth client id if the entry has one. A user name
-// with a password of at most one character is an API key, whose rotation selects no other rows.
+// that matches apiKeyPattern, or has a password of at most one character, is an API key, whose rotation selects no other rows.
 func deriveAccountScopeID(values []config.Value) string {
 	textByPath := map[string]string{}
 	for _, value := range values {
 		textByPath[strings.Join(value.Keys, ".")] = value.Text
 	}
-	account := textByPath["credentials.oauth2.client_id"]
-	if len(textByPath["credentials.basic.password"]+textByPath["credentials.basic.password_file"]) > 1 {
-		account += textByPath["credentials.basic.username"]
+	account, username := textByPath["credentials.oauth2.client_id"], textByPath["credentials.basic.username"]
+	if !apiKeyPattern.MatchString(username) && len(textByPath["credentials.basic.password"]+textByPath["credentials.basic.password_file"]) > 1 {
+		account += username
 	}
 	if account == "" {
 		return deriveScopeID(values)

@@ -1,13 +1,16 @@
 package engine
 
 import (
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
+
+// addressPattern matches an at sign that touches a name or a domain, in the text of a predicate.
+var addressPattern = regexp.MustCompile(`[^\s"]@|@[^\s"]`)
 
 // listAddressNotices returns one api.SourceNoAddresses notice for each set of sources in which the query compares an address with a
 // field that has none.
@@ -47,7 +50,7 @@ func (w *openedWalk) listAddressNotices() (notices []api.SourceFailure) {
 // listAddressFields returns the fields that filter compares with an address or a domain.
 func listAddressFields(filter query.Filter) (names []string) {
 	filter.MapPredicates(func(leaf query.Filter) query.Filter {
-		if !slices.Contains(names, leaf.Predicate.Field) && strings.Contains(leaf.String(), "@") {
+		if !slices.Contains(names, leaf.Predicate.Field) && addressPattern.MatchString(leaf.String()) {
 			names = append(names, leaf.Predicate.Field)
 		}
 		return leaf

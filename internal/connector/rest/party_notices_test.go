@@ -30,7 +30,7 @@ func TestSearchByAddressNamesAPresetWithoutAddresses(t *testing.T) {
 		for _, preset := range []string{"redmine", "gitea", "servicenow"} {
 			for text, expected := range map[string]bool{
 				"participants:dana@north.example": true, "dana@north.example": true, "fee OR assignee:@north.example": true, "-author:*@north.example": true,
-				"participants:dweiss": false, "text:dana@north.example author:dweiss": false, "fee": false,
+				"participants:dweiss": false, "text:dana@north.example author:dweiss": false, "fee": false, `"price @ 5"`: false,
 			} {
 				assert.Equal(t, expected, hasNotice(presetEntries[preset], text), "%s: %s", preset, text)
 			}

@@ -14,7 +14,8 @@ import (
 
 var (
 	// scopeColumnPattern captures the column of a condition in an encoded query. Operators and keywords are in upper case.
-	scopeColumnPattern = regexp.MustCompile(`^(?:OR)?([a-z][a-z0-9_.]*)[A-Z=!<>]`)
+	// Of a label that is typed in place of a column, it captures the first word.
+	scopeColumnPattern = regexp.MustCompile(`^\s*(?:OR)?([A-Z]?[a-z][a-z0-9_.]*)[A-Z=!<> ]`)
 	// scopeNoisePattern matches an escaped separator, and the conditions on a related list, whose columns are those of another table.
 	scopeNoisePattern = regexp.MustCompile(`\^\^|RLQUERY.*?ENDRLQUERY|SUBQUERY.*?ENDSUBQUERY|JOIN[a-z].*`)
 	// pseudoColumnPattern matches the names that an encoded query accepts although they are no columns.
@@ -33,8 +34,8 @@ func (d *rowDraft) noteCiphertext(name, text string) {
 // listScopeColumns returns the sorted columns that the conditions of scope, an encoded query, name.
 func listScopeColumns(scope string) (columns []string) {
 	for condition := range strings.SplitSeq(scopeNoisePattern.ReplaceAllString(scope, " "), "^") {
-		if found := scopeColumnPattern.FindStringSubmatch(condition); found != nil && !pseudoColumnPattern.MatchString(found[1]) {
-			columns = append(columns, found[1])
+		if found := scopeColumnPattern.FindStringSubmatch(condition); found != nil && !pseudoColumnPattern.MatchString(strings.ToLower(found[1])) {
+			columns = append(columns, strings.ToLower(found[1]))
 		}
 	}
 	slices.Sort(columns)

@@ -129,6 +129,7 @@ func TestScopeColumnsOfServiceNow(t *testing.T) {
 	for scope, expected := range map[string]string{
 		"active=true^ORstateIN1,2^caller_id.vip!=true^active=false":               "active caller_id.vip state",
 		"short_descriptionLIKEa^^b=c^ORDERBYnumber^EQ":                            "short_description",
+		"Activ=true^ priorty = 1^ORassignment group=x^GROUPBYstate":               "activ assignment priorty",
 		"123TEXTQUERY321=fee^variables.1f=x^sys_tags.1f=1f":                       "",
 		"u_x2>3^RLQUERYtask_sla.task,>=1^has_breached=true^ENDRLQUERY^priority<2": "priority u_x2",
 	} {

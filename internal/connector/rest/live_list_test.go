@@ -116,3 +116,65 @@ func TestListThatEndsWithAnEmptyReplyEndsDespiteArrivals(t *testing.T) {
 		server.applyChange(func() { assert.Less(t, requestCount, 30) })
 	})
 }
+
+func TestOffsetListThatEndsWithAnEmptyReplyEndsDespiteArrivals(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		mock := &sortedAPI{rows: listSortedRows(0, 50, 1)}
+		expectedIDs, requestCount := mock.listIDs(), 0
+		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			if requestCount++; requestCount%3 == 0 && requestCount < 300 {
+				mock.rows = listSortedRows(0, len(mock.rows)+1, 1)
+			}
+			return mock.serve(writer, request)
+		})
+		entry := strings.Replace(sortedEntry{style: "offset", settings: "null_keys: none"}.format(), "has_more: more, ", "", 1)
+		newPageReader(api.OrderOldest, 20).requireAllRows(t, openEngine(openConnector(t, server.url, entry)), expectedIDs)
+		server.applyChange(func() { assert.Less(t, requestCount, 40) })
+	})
+}
+
+func TestRowThatIsHiddenAfterTheLimitEndsNoList(t *testing.T) {
+	t.Parallel()
+	isHidden := func(id int) bool { return id%7 == 5 || id%11 == 3 }
+	mock := &sortedAPI{rows: listSortedRows(0, 200, 1)}
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		rows := mock.serve(writer, request).(object)["rows"].([]object)
+		return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return isHidden(row["id"].(int)) })}
+	})
+	visible := sortedAPI{rows: slices.DeleteFunc(slices.Clone(mock.rows), func(row sortedRow) bool { return isHidden(row.id) })}
+	entry := strings.Replace(sortedEntry{style: "time", ordersTiesByID: true, settings: "null_keys: none"}.format(), "has_more: more, ", "", 1)
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		node := openEngine(openConnector(t, server.url, entry))
+		for _, pageSize := range []int{15, 50, 200} {
+			reader := newPageReader(api.OrderOldest, pageSize)
+			reader.readToEnd(t, node)
+			require.NoError(t, reader.err)
+			reader.requireNoSilentFault(t, visible.listIDs())
+		}
+	})
+}
+
+func TestEditsOfConsumedRowsHideNoResultCap(t *testing.T) {
+	t.Parallel()
+	requireResultCapDespiteEdits(t, 300)
+}
+
+// requireResultCapDespiteEdits requires the refusal of a list that withholds two rows, and whose first ten rows are edited during the walk.
+func requireResultCapDespiteEdits(t *testing.T, resultCap int) {
+	rowCount := resultCap + 2
+	rows, requestCount := listRange(1, rowCount), 0
+	server := startAPI(t, func(_ http.ResponseWriter, request *http.Request) any {
+		if requestCount++; requestCount == 2 { // The edited rows lead the list.
+			slices.Reverse(rows[:10])
+		}
+		offset, _ := strconv.Atoi(strings.TrimPrefix(request.FormValue("cursor"), "c"))
+		reply := object{"rows": slices.Clone(rows[offset:min(offset+100, resultCap)]), "total": rowCount}
+		if offset+100 < resultCap {
+			reply["next"] = fmt.Sprint("c", offset+100)
+		}
+		return reply
+	})
+	_, err := walkRows(t, openConnector(t, server.url, cursorPaging+totalResponse+titleEntry), source.PageRequest{})
+	require.ErrorContains(t, err, "result cap")
+}

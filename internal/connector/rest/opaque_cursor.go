@@ -26,6 +26,8 @@ const (
 	firstRowHashWidth = 24
 	// maxArrivalReplyCount bounds the replies in which the rows before the first one of a pass are counted.
 	maxArrivalReplyCount = 10
+	// roundRowCountStep divides the usual result caps.
+	roundRowCountStep = 50
 )
 
 // offsetNamePattern matches the names that APIs give to a row offset.
@@ -173,11 +175,12 @@ func (c *connector) countRows(ctx context.Context, request source.PageRequest, p
 }
 
 // endsBeforeTotal reports whether read ends the list with a total above end.rowCount. Where that would start a recount or refuse the page,
-// it adds the rows that have arrived before the first one of the pass, since a list with constant arrivals is short in every pass.
+// it adds the rows that have arrived before the first one of the pass, since a list with constant arrivals is short in every pass. Edited rows
+// that move to the front look like arrivals, so those explain no end at a round count.
 func (c *connector) endsBeforeTotal(ctx context.Context, request source.PageRequest, end opaqueCursor, read *page) (bool, error) {
 	isShort := read.isLast && (read.total < 0 || end.rowCount < read.total)
 	isDecisive := end.isRecount == (end.rowCount == end.expectedRowCount) && end.rowCount <= end.expectedRowCount
-	if !isShort || !isDecisive || end.firstRowHash == 0 {
+	if !isShort || !isDecisive || end.firstRowHash == 0 || end.rowCount%roundRowCountStep == 0 {
 		return isShort, nil
 	}
 	request.Limit, request.Memory = c.maxPageSize, nil // No reply is kept.

@@ -52,22 +52,3 @@ func (c *connector) readRange(ctx context.Context, request source.PageRequest) (
 	}
 	return read.buildBatch(strconv.FormatInt(sent.offset, 10)), nil
 }
-
-// confirmShortPageEnd sets read.isLast if read is short, only an empty page can show the end, and the next page is empty. The engine
-// accepts such an end only if no row arrives during several requests, so it would follow a live list without end.
-func (c *connector) confirmShortPageEnd(ctx context.Context, read *page) error {
-	if c.Paging.End != endEmptyPage || read.isFull || read.isLast || read.hasEndFlag || c.Response.MaxResults.isReached(read.endOffset) {
-		return nil
-	}
-	sent := read.sent
-	if sent.offset = read.endOffset; c.usesPlaceholder(placeholderLimit) {
-		sent.limit = 1
-	}
-	following, err := c.readPage(ctx, sent)
-	if err != nil || !following.isLast || len(following.items) > 0 {
-		return ignoreRejection(err)
-	}
-	repeated, err := c.readPage(ctx, read.sent) // A deletion may have moved a row to before the empty page.
-	read.isLast = err == nil && c.hasSameEnd(read, repeated)
-	return err
-}

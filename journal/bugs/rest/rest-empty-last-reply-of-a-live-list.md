@@ -3,8 +3,8 @@
 - **Found:** An independent test of the change by which the engine reads sources with `orders_ties_by_id`. With an arrival at one request in ten, a walk of three pages took
   29 to 79 requests instead of 6. At one in two it did not end in 40 pages.
 - **Cause:** The engine accepts an empty reply as the end only after several requests during which no row arrives.
-- **Fix:** After a short reply, the connector asks for the next row and reads the reply again, as it does under its own cursors.
-- **Cost:** An API that lowers every limit and has no other sign of its end gets one more request for each reply.
-- **Test:** `TestListThatEndsWithAnEmptyReplyEndsDespiteArrivals`.
+- **Fix:** After a short reply, the connector asks for the next reply and reads the reply again, as it does under its own cursors.
+- **Cost:** A short reply before the end, whose length is no usual limit (a multiple of 5 from 10 on), makes the API send the next reply twice.
+- **Test:** `TestListThatEndsWithAnEmptyReplyEndsDespiteArrivals`, `TestOffsetListThatEndsWithAnEmptyReplyEndsDespiteArrivals`.
 
-`paging.type: offset` behaves in that way in earlier releases too. It loses no row, and ends once the arrivals pause.
+`paging.type: offset` had the same fault in earlier releases, and has the same fix.

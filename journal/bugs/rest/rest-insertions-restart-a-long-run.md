@@ -4,4 +4,5 @@
 - **Cause:** A row that is inserted before the position raises the count of its ties, as a move does, and each such page restarted the run. An API that gives only dates
   does that all day in the order `newest`.
 - **Fix:** After three restarts of a run, a position that is still found is accepted. The source is unverified there.
-- **Test:** `TestLongRunWithConstantInsertionsBeforeThePositionEnds`.
+- **Still open:** An unread tie that then moves before the position is lost. A count cannot tell it from an insertion.
+- **Test:** `TestLongRunWithConstantInsertionsBeforeThePositionEnds`, and the expected failure `TestTieThatMovesBeforeThePositionAfterThreeRestartsIsDelivered`.

@@ -49,6 +49,14 @@ func TestListWithConstantArrivalsAndRetentionEnds(t *testing.T) {
 	})
 }
 
+func TestListWithRetentionEndsAtARoundCountWithoutARecount(t *testing.T) {
+	t.Parallel()
+	server := startAPI(t, (&retentionAPI{oldestID: 1, newestID: 302}).serve)
+	rows, err := walkRows(t, openConnector(t, server.url, cursorPaging+totalResponse+titleEntry), source.PageRequest{})
+	require.NoError(t, err)
+	assert.Len(t, rows, 300)
+}
+
 func TestArrivalsHideNoResultCap(t *testing.T) {
 	t.Parallel()
 	server := startAPI(t, (&retentionAPI{oldestID: 1, newestID: 330, resultCap: 300}).serve)

@@ -176,11 +176,11 @@ func (c *connector) countRows(ctx context.Context, request source.PageRequest, p
 
 // endsBeforeTotal reports whether read ends the list with a total above end.rowCount. Where that would start a recount or refuse the page,
 // it adds the rows that have arrived before the first one of the pass, since a list with constant arrivals is short in every pass. Edited rows
-// that move to the front look like arrivals, so those explain no end at a round count.
+// that move to the front look like arrivals, so at a round count the last reply must also shrink, which a result cap prevents.
 func (c *connector) endsBeforeTotal(ctx context.Context, request source.PageRequest, end opaqueCursor, read *page) (bool, error) {
 	isShort := read.isLast && (read.total < 0 || end.rowCount < read.total)
 	isDecisive := end.isRecount == (end.rowCount == end.expectedRowCount) && end.rowCount <= end.expectedRowCount
-	if !isShort || !isDecisive || end.firstRowHash == 0 || end.rowCount%roundRowCountStep == 0 {
+	if !isShort || !isDecisive || end.firstRowHash == 0 {
 		return isShort, nil
 	}
 	request.Limit, request.Memory = c.maxPageSize, nil // No reply is kept.
@@ -194,7 +194,11 @@ func (c *connector) endsBeforeTotal(ctx context.Context, request source.PageRequ
 			total = max(total, arrivals.total)
 		}
 		if index := slices.IndexFunc(c.listIDs(arrivals), func(id string) bool { return hashFirstRow(id) == end.firstRowHash }); index >= 0 {
-			return total < 0 || rowCount+int64(index) < total, nil
+			if isShort = total < 0 || rowCount+int64(index) < total; isShort || end.rowCount%roundRowCountStep != 0 {
+				return isShort, nil
+			}
+			repeated, err := c.readPage(ctx, read.sent)
+			return err != nil || !repeated.isLast || len(repeated.items) >= len(read.items), err
 		}
 		if arrivals.isLast || arrivals.next == "" {
 			break

@@ -16,14 +16,11 @@ const maxDecompressedSize = 1 << 20
 // build them again after every other garbage collection.
 const maxCompressorCount = 4
 
-// compressors holds the idle compressors, with nil for one that has yet to be built.
-var compressors = func() chan *flate.Writer {
-	idle := make(chan *flate.Writer, maxCompressorCount)
-	for range maxCompressorCount {
-		idle <- nil
-	}
-	return idle
-}()
+var (
+	// compressorSlots is a semaphore. A compressor is built only if none is idle, so a node without concurrent first pages has one.
+	compressorSlots = make(chan struct{}, maxCompressorCount)
+	idleCompressors = make(chan *flate.Writer, maxCompressorCount)
+)
 
 type decompressor struct {
 	input  bytes.Reader
@@ -34,11 +31,17 @@ type decompressor struct {
 var decompressors = sync.Pool{New: func() any { return &decompressor{reader: flate.NewReader(nil)} }}
 
 func compress(data []byte) []byte {
-	writer := <-compressors
-	defer func() { compressors <- writer }()
-	if writer == nil {
+	compressorSlots <- struct{}{}
+	var writer *flate.Writer
+	select {
+	case writer = <-idleCompressors:
+	default:
 		writer, _ = flate.NewWriter(nil, flate.BestCompression) // It fails only for an invalid level.
 	}
+	defer func() {
+		idleCompressors <- writer
+		<-compressorSlots
+	}()
 	var output bytes.Buffer
 	writer.Reset(&output)
 	_, _ = writer.Write(data) // Writes to a bytes.Buffer do not fail.

@@ -39,8 +39,7 @@ func TestCommandsOfTheMatterGuideRunOnTheDemo(t *testing.T) {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
 		script.Write(block[1])
 	}
-	serverURL := startDemo(t)
-	runGuideScript(t, serverURL, script.String())
+	t.Run("unchanged", func(t *testing.T) { runGuideScript(t, script.String()) })
 
 	// A scope with OR at its top level, and a term file in UTF-16 that starts with an empty line and a no-break space.
 	edited := script.String()
@@ -51,17 +50,18 @@ func TestCommandsOfTheMatterGuideRunOnTheDemo(t *testing.T) {
 		require.Contains(t, edited, original)
 		edited = strings.Replace(edited, original, replacement, 1)
 	}
-	runGuideScript(t, serverURL, edited)
+	t.Run("edited", func(t *testing.T) { runGuideScript(t, edited) })
 }
 
-func runGuideScript(t *testing.T, serverURL, script string) {
+func runGuideScript(t *testing.T, script string) {
+	t.Parallel()
 	directory := t.TempDir()
 	require.NoError(t, os.Symlink(binaryPath, filepath.Join(directory, "fedsearch")))
 	examples, err := filepath.Abs("../docs/examples")
 	require.NoError(t, err)
 	shell := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script)
 	shell.Dir = directory
-	shell.Env = append(os.Environ(), "FEDSEARCH_SERVER="+serverURL, "PATH="+directory+":"+examples+":"+os.Getenv("PATH"))
+	shell.Env = append(os.Environ(), "FEDSEARCH_SERVER="+startDemo(t), "PATH="+directory+":"+examples+":"+os.Getenv("PATH"))
 	output, err := shell.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // The source hides its last row from ranges, and its cursors reach one row from either end.
@@ -42,4 +44,29 @@ func TestSecondWalkThatEndsAtAResultCapIsRepeatedInTheOppositeOrder(t *testing.T
 		requests := handler.ListRequests()
 		assert.Equal(t, api.OrderNewest, requests[len(requests)-1].Order)
 	}
+}
+
+// The cap follows the only row with a time, so the walk in the order oldest has as many rows as the ranges gave.
+func TestSecondWalkNoticesASilentResultCapAfterAllOtherMatches(t *testing.T) {
+	knownbug.Run(t, "a checked source lacks its row without a time", func(t *testing.T) {
+		rows := apitest.NewHandler(2).Rows
+		summary := &api.ExportSummary{Sources: []api.ExportedSource{{SourceExplanation: api.SourceExplanation{Source: "mail", Searched: true}, ReadsByRanges: true}}}
+		server := newClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/sources" {
+				apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Sortable: true}}})(writer, request)
+				return
+			}
+			var search api.SearchRequest
+			assert.NoError(t, json.NewDecoder(request.Body).Decode(&search))
+			row := &rows[0]
+			if search.Order == api.OrderNewest {
+				row = &rows[1]
+			}
+			apitest.Reply(api.ExportLine{Row: row}, api.ExportLine{End: true, Summary: summary})(writer, request)
+		}), client.Options{MaxAttempts: 1})
+		ids, result, err := collectPass(t, server, client.NewLedger(zebraRequest))
+		require.NoError(t, err)
+		require.Contains(t, ids, rows[0].ID)
+		assert.True(t, len(ids) == len(rows) || len(result.UncheckedSources) > 0, "a checked source lacks its row without a time")
+	})
 }

@@ -54,6 +54,8 @@ type Identity struct {
 	isRefusedContainer bool
 	// lacksHeader is true if the source has withheld the fields that identify a message.
 	lacksHeader bool
+	// headerWithoutMailbox differs from header only in a ledger of version 0.7.0, whose source may have had no custodian.
+	headerWithoutMailbox uint32
 }
 
 // IsMail reports whether the row has a UIDVALIDITY, so that a move gives it another id.
@@ -82,11 +84,11 @@ func (l *Ledger) Identify(sourceName, id string, fields Fields) Identity {
 	}
 	row.lacksHeader = row.flags&flagHasMessageID == 0 && bytes.Contains(fields.GetValue(unsearchedField), []byte(`"subject"`))
 	// The custodian is a setting, so it only pairs moves, and does not decide whether a mail is the one that its id had.
-	headerMailbox, contentMailbox := []byte(nil), getMailbox(fields)
-	if !l.hasMailboxInContent {
-		headerMailbox, contentMailbox = contentMailbox, nil
+	contentMailbox := getMailbox(fields)
+	row.headerWithoutMailbox = l.hashFields(fields, nil, names)
+	if row.header = row.headerWithoutMailbox; !l.hasMailboxInContent {
+		row.header, contentMailbox = l.hashFields(fields, contentMailbox, names), nil
 	}
-	row.header = l.hashFields(fields, headerMailbox, names)
 	if row.IsMail() || row.flags&flagHasMessageID != 0 {
 		row.content = l.hashFields(fields, contentMailbox, messageContentFields)
 	} else {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // passScenario is an element of testdata/passes.json. Added has indexes in Pass, and Missing indexes in Stored.
@@ -206,4 +207,31 @@ func TestKnownMailIsNotAddedAfterAChangeOfItsSource(t *testing.T) {
 		assert.Empty(t, slices.Concat(added, missing), name)
 		assert.Zero(t, result.MovedRowCount, name)
 	}
+}
+
+// runPassOverEarlierLedger returns the added and the missing rows of a ledger of version 0.7.0 that holds one mail.
+func runPassOverEarlierLedger(t *testing.T, storedMembers, presentMembers string) (added, missing []int) {
+	newRows := func(members string) []api.Row {
+		return []api.Row{{Source: "mail", ID: "1", Fields: []byte(`{"uid_validity":7,` + members + "}")}}
+	}
+	known, pass := New(), passScenario{Stored: newRows(storedMembers), Pass: newRows(presentMembers)}
+	known.hasMailboxInContent = false
+	known.Add(known.IdentifyRow(&pass.Stored[0]))
+	added, missing, _ = pass.runPass(storeAndLoad(t, known))
+	return added, missing
+}
+
+func TestEarlierLedgerKnowsMailThatHasGainedACustodian(t *testing.T) {
+	for _, members := range []string{`"message_id":"a"`, `"subject":"fee"`} {
+		assert.Empty(t, slices.Concat(runPassOverEarlierLedger(t, members, members+`,"custodian":"dana"`)), members)
+	}
+	added, missing := runPassOverEarlierLedger(t, `"message_id":"a"`, `"message_id":"b","custodian":"dana"`)
+	assert.Equal(t, []int{1, 1}, []int{len(added), len(missing)})
+}
+
+func TestEarlierLedgerKnowsMailWhoseCustodianHasChanged(t *testing.T) {
+	knownbug.Run(t, "the known mail was added", func(t *testing.T) {
+		added, _ := runPassOverEarlierLedger(t, `"message_id":"a","custodian":"d"`, `"message_id":"a","custodian":"dana"`)
+		assert.Empty(t, added, "the known mail was added")
+	})
 }

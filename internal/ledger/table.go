@@ -109,17 +109,18 @@ func (t *table) find(row *Identity) (uint32, *entry) {
 // isSameRow compares two rows with one id.
 func (t *table) isSameRow(stored *entry, row *Identity) bool {
 	haveUIDValidity := stored.uidValidity != 0 && row.uidValidity != 0
+	hasSameHeader := stored.header == row.header || row.IsMail() && stored.header == row.headerWithoutMailbox
 	switch {
 	case haveUIDValidity && stored.uidValidity != row.uidValidity:
 		return false
 	case t.isRescoped:
-		return stored.header == row.header && (row.IsMail() || stored.content == row.content)
+		return hasSameHeader && (row.IsMail() || stored.content == row.content)
 	case stored.uidValidity == 0 && row.uidValidity == 0:
 		return stored.getFingerprint() == row.getFingerprint()
 	case haveUIDValidity && row.lacksHeader: // A server can withhold the header of a message for a while.
 		return true
 	default: // A folder that is restored from a backup reuses its UIDs, with or without a new UIDVALIDITY.
-		return stored.header == row.header
+		return hasSameHeader
 	}
 }
 

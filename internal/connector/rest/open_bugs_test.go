@@ -43,6 +43,20 @@ func TestConsumedTieThatMovesAheadInALongRunIsMarked(t *testing.T) {
 	})
 }
 
+func TestTieThatMovesBeforeThePositionAfterThreeRestartsIsDelivered(t *testing.T) {
+	knownbug.Run(t, "skipped rows", func(t *testing.T) {
+		mock := &sortedAPI{rows: listSortedRows(0, 200, 100)}
+		server := startAPI(t, mock.serve)
+		node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, sortedEntry{style: "time", settings: "null_keys: none"}.format()})
+		reader := newPageReader(api.OrderOldest, 30)
+		for moveCount := 1; moveCount <= maxRestartCount+1; moveCount++ {
+			reader.readRows(t, node, 30)
+			server.applyChange(func() { mock.rows[70+moveCount].rank = -moveCount })
+		}
+		reader.requireAllRows(t, node, mock.listIDs())
+	})
+}
+
 func TestTieInsertedWhileAConsumedOneIsDeletedIsDelivered(t *testing.T) {
 	knownbug.Run(t, "skipped rows", func(t *testing.T) {
 		for id := 1000; id < 1016; id++ { // The hashes of about half of these ids are members of the tieSet.
@@ -56,6 +70,10 @@ func TestHiddenResultCapBeforeAnEmptyLastReplyIsRefused(t *testing.T) {
 		_, err := walkRows(t, openRankedAPI(t, 170, 100, true, new(atomic.Int64)), source.PageRequest{Order: source.OrderOldest})
 		require.ErrorContains(t, err, "result cap")
 	})
+}
+
+func TestEditsOfConsumedRowsHideNoUnusualResultCap(t *testing.T) {
+	knownbug.Run(t, "An error is expected but got nil", func(t *testing.T) { requireResultCapDespiteEdits(t, 256) })
 }
 
 func TestDisabledGiteaTrackerIsListedAsUnsearchable(t *testing.T) {

@@ -126,7 +126,11 @@ func (s *siteStream) listInnerFormats() []source.StreamFormat {
 
 // listAcceptedFormats returns site.Frame.AcceptedFormats.
 func (s *siteStream) listAcceptedFormats() (formats []source.StreamFormat) {
-	for _, inner := range s.listInnerFormats() {
+	innerFormats := s.listInnerFormats()
+	if s.upstream.capabilities.MayOmitStreamFormat { // The stream may have begun with a reply that had no format.
+		innerFormats = append(innerFormats, 0)
+	}
+	for _, inner := range innerFormats {
 		for class := range classMask + 1 {
 			formats = append(formats, s.listStreamFormats(class|innerFormatFlag, inner)...)
 		}

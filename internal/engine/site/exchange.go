@@ -102,7 +102,20 @@ func (x *exchange) execute(ctx context.Context, member *Member) (err error) {
 		x.request.Streams = append(x.request.Streams, open.reader.buildStream(filters.add(options.Definition, open.reader.member)))
 	}
 	x.sendTime = time.Now()
-	return x.replayRequest(ctx, member.Client, x.send(ctx, member.Client, &x.request))
+	client := member.Client
+	if relay, hasPeers := source.As[Relay](x.streams[0].reader.options.Definition.Connector); hasPeers {
+		client = relayedClient{relay: relay, direct: client}
+	}
+	return x.replayRequest(ctx, client, x.send(ctx, client, &x.request))
+}
+
+type relayedClient struct {
+	relay  Relay
+	direct Client
+}
+
+func (c relayedClient) Execute(ctx context.Context, request *Request, yield func(*Frame) error) error {
+	return c.relay.ExecuteSiteRequest(ctx, c.direct, request, yield)
 }
 
 func (x *exchange) send(ctx context.Context, client Client, request *Request) error {

@@ -33,6 +33,12 @@ type Client interface {
 	Execute(ctx context.Context, request *Request, yield func(*Frame) error) error
 }
 
+// Relay is implemented by a wrapper of a Connector whose process has peers.
+type Relay interface {
+	// ExecuteSiteRequest is client.Execute, through a peer if this process cannot reach the site.
+	ExecuteSiteRequest(ctx context.Context, client Client, request *Request, yield func(*Frame) error) error
+}
+
 // Member is a source of a site.
 type Member struct {
 	// Client is equal for the sources that share a request.

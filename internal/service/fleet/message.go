@@ -41,6 +41,7 @@ const (
 	operationRecordPage
 	operationRequestVote
 	operationMeasureSilence
+	operationSiteRequest
 )
 
 type operation struct {
@@ -57,6 +58,8 @@ type operation struct {
 	Vote           voteRequest
 	// RequestAge is the argument of operationMeasureSilence.
 	RequestAge time.Duration
+	// SiteRequest is the encoded site.Request of operationSiteRequest.
+	SiteRequest []byte
 }
 
 type status uint8

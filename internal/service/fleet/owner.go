@@ -55,6 +55,8 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 	case operationFetchHealth:
 		sendResult(exchange, nil, &result{Health: s.ServeHealth(ctx), WindowBytes: s.policy.GetWindowBytes()})
 		return nil
+	case operationSiteRequest:
+		return s.serveSiteRequest(ctx, exchange, asked.SiteRequest, &memory)
 	case operationOpenContent:
 		return s.serveContent(ctx, exchange, call, asked, &memory)
 	default:

@@ -55,8 +55,8 @@ func (s *siteStream) estimateRowsBefore(key iterator.Key) float64 {
 	return measureSpan(s.sent.LowerBound, key) / s.spacing
 }
 
-// planRound sets the demands of the streams that read on, and returns those.
-func planRound(members []*siteStream) (extended []*siteStream) {
+// planRound sets the demands of the streams that read on, and returns those. A further stream would change the plan only if it has a row up to end.
+func planRound(members []*siteStream) (extended []*siteStream, end iterator.Key) {
 	var total iterator.Progress
 	for _, member := range members {
 		total.MatchCount += member.sent.MatchCount
@@ -64,7 +64,7 @@ func planRound(members []*siteStream) (extended []*siteStream) {
 	}
 	open := slices.DeleteFunc(slices.Clone(members), func(member *siteStream) bool { return member.hasEnded })
 	if len(open) == 0 {
-		return nil
+		return nil, iterator.LastKey
 	}
 	goal := open[0].asked.Demand.Goal
 	for _, member := range open {
@@ -72,13 +72,13 @@ func planRound(members []*siteStream) (extended []*siteStream) {
 	}
 	maxRows := float64(min(goal.MaxRowCount, merge.MaxScannedRows)-total.RowCount) / float64(len(open))
 	if maxRows <= 0 {
-		return nil
+		return nil, iterator.FirstKey
 	}
 	if goal.IsByKey {
 		matchRate := (float64(total.MatchCount) + 0.5) / float64(total.RowCount+1) // Rows without any match count as half of one.
 		return planRoundByKey(members, open, goal, matchRate, maxRows)
 	}
-	return planTurns(members, open, goal, maxRows)
+	return planTurns(members, open, goal, maxRows), iterator.LastKey
 }
 
 // planTurns extends the streams of open to the same number of turns of the interleave, which are expected to hold the matches of
@@ -116,7 +116,7 @@ func planTurns(members, open []*siteStream, goal iterator.Goal, maxRows float64)
 }
 
 // planRoundByKey extends the streams of open that may have a row before the last match of goal.
-func planRoundByKey(members, open []*siteStream, goal iterator.Goal, matchRate, maxRows float64) (extended []*siteStream) {
+func planRoundByKey(members, open []*siteStream, goal iterator.Goal, matchRate, maxRows float64) (extended []*siteStream, likelyEnd iterator.Key) {
 	var keys []iterator.Key
 	for _, member := range members {
 		keys = append(keys, member.matchKeys...)
@@ -129,9 +129,9 @@ func planRoundByKey(members, open []*siteStream, goal iterator.Goal, matchRate, 
 	least := slices.MinFunc(open, func(left, right *siteStream) int { return left.sent.LowerBound.Compare(right.sent.LowerBound) })
 	start := least.sent.LowerBound
 	if start.Compare(end) > 0 {
-		return nil
+		return nil, end
 	}
-	likelyEnd := start
+	likelyEnd = start
 	if start.HasValue() && least.spacing > 0 {
 		likelyEnd = estimateEnd(open, keys, start, end, float64(goal.MatchCount), matchRate)
 	}
@@ -145,7 +145,7 @@ func planRoundByKey(members, open []*siteStream, goal iterator.Goal, matchRate, 
 			extended = append(extended, member)
 		}
 	}
-	return extended
+	return extended, likelyEnd
 }
 
 // estimateEnd returns the key, from start to end, at which keys and the further rows of open are expected to hold matchCount matches.

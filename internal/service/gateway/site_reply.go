@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +37,7 @@ type siteReply struct {
 	// relay sends the streams whose source is another gateway.
 	relay  *site.Dispatcher
 	frames *frameSender
-	// runningCount counts the streams of the current round that have not served their demands.
+	// runningCount counts the streams that have not served their demands.
 	runningCount atomic.Int64
 }
 
@@ -149,29 +148,7 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	}
 	r.frames.start(r.failSilentStreams)
 	defer r.frames.close()
-	var all, members []*siteStream
-	for index := range r.streams {
-		if all = append(all, &r.streams[index]); request.Streams[index].Demand.Goal.MatchCount > 0 {
-			members = append(members, &r.streams[index])
-		}
-	}
-	for round := all; len(round) > 0; {
-		var running sync.WaitGroup
-		r.runningCount.Store(int64(len(round)))
-		for _, current := range round[1:] {
-			running.Go(current.serve)
-		}
-		round[0].serve()
-		running.Wait()
-		if round = planRound(members); len(round) > 0 { // The page may need none of the next round.
-			r.frames.flush()
-		}
-	}
-	for _, member := range members {
-		if !member.hasEnded {
-			member.finish(nil)
-		}
-	}
+	r.serveRounds()
 }
 
 // sendFrame sends frame. isLast is true if its stream has no further batch in this round.

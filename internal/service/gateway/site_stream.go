@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -50,10 +51,12 @@ type siteStream struct {
 	// lacksGuard is true if a change of a setting since the first page may have gone unnoticed.
 	lacksGuard bool
 
-	reader site.BatchSource
-	work   profile.Source
-	demand iterator.Demand
-	sent   iterator.Progress
+	// running ends once the demand of the request is served.
+	running sync.WaitGroup
+	reader  site.BatchSource
+	work    profile.Source
+	demand  iterator.Demand
+	sent    iterator.Progress
 	// matchKeys, spacing and rowCost serve the goal.
 	matchKeys []iterator.Key
 	spacing   float64

@@ -69,3 +69,24 @@ func TestNodeLoadsTheCatalogWithItsConfiguration(t *testing.T) {
 	node.reloadAfter(func() { node.writeFile(catalogName, first) })
 	node.assertRefusal(later, api.CodeTokenTooNew)
 }
+
+func TestReloadReportsACatalogThatDoesNotContinueTheLast(t *testing.T) {
+	t.Parallel()
+	const warning = "the source catalog does not continue"
+	mock := startMockSource(t, 10)
+	settings := authNone + "sources:\n" + mock.formatEntry("mail")
+	node, other := newProcess(t, settings), newProcess(t, settings)
+	for name, each := range map[string]*process{"chat": node, "tickets": other} {
+		each.requireCatalogOutput("revision 1")
+		each.writeConfig(settings + mock.formatEntry(name))
+	}
+	other.requireCatalogOutput("revision 2")
+	node.start()
+	node.reloadAfter(func() { node.requireCatalogOutput("revision 2") })
+	require.NotContains(t, node.readFile("log"), warning)
+
+	node.reloadAfter(func() { node.writeFile(catalogName, other.readFile(catalogName)) })
+	node.waitForLog("two copies of the file were updated separately", 1)
+	node.reloadAfter(func() { require.NoError(t, os.Remove(filepath.Join(node.directory, catalogName))) })
+	node.waitForLog(warning, 2)
+}

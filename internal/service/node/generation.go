@@ -38,6 +38,7 @@ const (
 type generation struct {
 	config       config.Config
 	keys         *token.KeyRing
+	catalog      *catalog.Catalog
 	certificate  *tls.Certificate
 	provider     *auth.Provider
 	sourceByName map[string]*openSource
@@ -147,7 +148,7 @@ func (g *generation) buildEngine(n *node, previous *generation, files daemon.Fil
 	if err != nil {
 		return err
 	}
-	g.backend.Engine = created
+	g.backend.Engine, g.catalog = created, options.Catalog
 	if names := created.ListStaleSources(); len(names) > 0 {
 		n.logger.Warn("the source catalog lacks the present settings of some sources, so new large searches of them are refused; "+
 			"run `"+catalog.Command+"`", "path", catalogPath, "source_count", len(names), "first_source", names[0])

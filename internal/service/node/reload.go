@@ -58,6 +58,13 @@ func (n *node) rebuildGeneration(ctx context.Context, previous *generation, file
 	} else if len(dropped) > 0 {
 		n.logger.Warn("keys were removed from token_key_file; the bookmarks that they sealed are now invalid", "key_count", len(dropped))
 	}
+	if previous.catalog != nil { // A refusal would also block the repair of a fork, and every other change of this reload.
+		number := previous.catalog.GetLatest().Number
+		if err := next.catalog.CheckDigest(number, previous.catalog.GetDigest(number)); err != nil {
+			n.logger.Error("the source catalog does not continue the one that was in effect, so the bookmarks of large searches are refused; "+
+				"restore that file", "reason", "such a bookmark is invalid because "+err.Error())
+		}
+	}
 	next.warm(ctx)
 	return next, nil
 }

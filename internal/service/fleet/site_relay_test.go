@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // fakeSite is a source behind a gateway, as one node reaches it. A reply is one frame with a hit count of 7.
@@ -78,4 +79,13 @@ func TestRequestAfterATimeoutOfASiteGoesThroughAnotherNode(t *testing.T) {
 	require.ErrorContains(t, err, "no reply")
 	_, err = countRows()
 	require.NoError(t, err)
+}
+
+func TestFirstRequestOnASilentPathToASiteGoesThroughAnotherNode(t *testing.T) {
+	knownbug.Run(t, "timeout: no reply", func(t *testing.T) {
+		sites, countRows := startSiteFleet(t)
+		sites[0].failure.Store(source.Errorf(api.SourceTimeout, "no reply"))
+		_, err := countRows()
+		require.NoError(t, err)
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestThreadIsTheOldestNamedMessage(t *testing.T) {
@@ -22,4 +24,13 @@ func TestThreadIsTheOldestNamedMessage(t *testing.T) {
 	} {
 		assert.Equal(t, expected, ParseThreadID(Parse([]byte(fields+"Message-ID: <own@x>\n\n")).Header), fields)
 	}
+}
+
+func TestReplyThatNamesOnlyItsParentIsInTheThreadOfTheRoot(t *testing.T) {
+	knownbug.Run(t, `second@x is in another thread`, func(t *testing.T) {
+		for _, header := range []string{"Message-ID: <root@x>", "Message-ID: <first@x>\nIn-Reply-To: <root@x>", "Message-ID: <second@x>\nIn-Reply-To: <first@x>"} {
+			parsed := Parse([]byte(header + "\n\n")).Header
+			assert.Equal(t, "root@x", ParseThreadID(parsed), "%s is in another thread", ParseMessageID(parsed))
+		}
+	})
 }

@@ -22,6 +22,16 @@ const (
 // onVerdict continues a step with the result of a check.
 type onVerdict func(isPassed bool) (*Batch, error)
 
+// continueIfPassed returns the onVerdict that continues with step after a passed check, and otherwise with then.
+func continueIfPassed(then onVerdict, step func() (*Batch, error)) onVerdict {
+	return func(isPassed bool) (*Batch, error) {
+		if !isPassed {
+			return then(false)
+		}
+		return step()
+	}
+}
+
 // readRows continues with at least rowCount rows from the reply of first on, or with as many as follow each other. It
 // keeps to the limit of first, on which the length of a short reply can depend.
 func (r *cursorReader) readRows(
@@ -163,10 +173,10 @@ func (r *cursorReader) checkReplyStart(read, again *pendingRead, then onVerdict)
 	})
 }
 
-// join is a reply of the buffer, from the offset start up to end, and its second read.
+// join is a reply of the buffer, from the offset start up to end, and its two reads. first is nil if it is unknown.
 type join struct {
-	start, end int
-	again      *pendingRead
+	start, end   int
+	first, again *pendingRead
 }
 
 // listJoins returns the replies of the buffer that end after the row at first and before the row at end.
@@ -178,7 +188,7 @@ func (r *cursorReader) listJoins(first, end int, isGrouped bool) (joins []join) 
 			continue
 		}
 		if earlier != nil && cursor.offset > max(first, earlier.offset) && cursor.offset <= end {
-			added := join{start: earlier.offset, end: cursor.offset}
+			added := join{start: earlier.offset, end: cursor.offset, first: earlier.read}
 			switch limit := int64(added.end - added.start); {
 			case earlier.read == nil:
 				added.again = r.newRead(earlier.cursor, limit)
@@ -209,7 +219,9 @@ func (r *cursorReader) confirmJoins(read *pendingRead, first, end int, then onVe
 		return then(true)
 	}
 	if r.buffer.isConfirmed {
-		return r.checkReplyStart(read, read.again, then)
+		return r.checkReplyStart(read, read.again, continueIfPassed(then, func() (*Batch, error) {
+			return r.checkStoredCursor(read, then)
+		}))
 	}
 	isGrouped := read.again != nil
 	return r.groupPages(read, func() (*Batch, error) {
@@ -223,12 +235,10 @@ func (r *cursorReader) confirmJoins(read *pendingRead, first, end int, then onVe
 			return r.checkJoins(joins, then)
 		}
 		r.repeatReplyStart(read)
-		return r.checkJoins(joins, func(isJoined bool) (*Batch, error) {
-			if !isJoined {
-				return then(false)
-			}
-			return r.checkReplyStart(read, read.again, then)
-		})
+		checkCursors := func() (*Batch, error) { return r.checkJoinCursors(joins, read, then) }
+		return r.checkJoins(joins, continueIfPassed(then, func() (*Batch, error) {
+			return r.checkReplyStart(read, read.again, continueIfPassed(then, checkCursors))
+		}))
 	})
 }
 
@@ -350,26 +360,18 @@ func (r *cursorReader) rereadCut(read *pendingRead, roundCount int, then onVerdi
 	if roundCount == 0 || len(joins) == 0 {
 		return then(true)
 	}
-	next := func(step func() (*Batch, error)) onVerdict {
-		return func(isPassed bool) (*Batch, error) {
-			if !isPassed {
-				return then(false)
-			}
-			return step()
-		}
-	}
 	checkLater := func() (*Batch, error) {
 		return r.awaitOptional(again, then, func(*Reply) (*Batch, error) {
 			return r.checkReplyStart(
 				read,
 				again,
-				next(func() (*Batch, error) { return r.rereadCut(read, roundCount-1, then) }),
+				continueIfPassed(then, func() (*Batch, error) { return r.rereadCut(read, roundCount-1, then) }),
 			)
 		})
 	}
 	return r.awaitOptional(
 		joins[0].again,
 		then,
-		func(*Reply) (*Batch, error) { return r.checkJoins(joins, next(checkLater)) },
+		func(*Reply) (*Batch, error) { return r.checkJoins(joins, continueIfPassed(then, checkLater)) },
 	)
 }

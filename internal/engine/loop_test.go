@@ -43,7 +43,7 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 	// These sources lead back from just before the position, or send too few repeated rows for the history.
-	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 2202777, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101, 8810313} {
+	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 2202777, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101, 8810313, 9920029} {
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 }
@@ -72,7 +72,7 @@ func TestLongCycleBeforeThePositionRepeatsNoRow(t *testing.T) {
 func TestRandomLongCycleBeforeThePositionRepeatsNoRow(t *testing.T) {
 	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
 		checkRandomCycleOf(t, random.Uint64(), cycleTraits{canPassLongCycle: true})
-	})
+	}, 7710298, 7730118, 8813739)
 }
 
 // The history holds a few rows with 60 sources, and 2,000 with one. The repaired source must complete the walk.

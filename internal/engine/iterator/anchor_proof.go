@@ -278,11 +278,13 @@ func (p *anchorProof) rateJoin(rows []ScannedRow, isLast bool) joinRating {
 	first := &rows[0]
 	tested, kept := p.compareTrends(first)
 	isCovered := int64(len(p.history)) >= p.rowCount
+	// The times are not compared across a resume from a row cursor, so both of their trends can survive untested.
+	hasTimeProof := kept != 0 && first.Key != p.lastKey && (!isCovered || tested&timeTrends != timeTrends)
 	switch {
 	case p.candidate.matches(first) && p.verdict == candidateRepeats:
 		return joinRepeats
 	case p.candidate.matches(first) && p.verdict == candidateIsNew,
-		kept&idTrends != 0, kept != 0 && first.Key != p.lastKey:
+		kept&idTrends != 0, hasTimeProof:
 		return joinIsNew
 	case !isCovered && (tested != kept || p.firstRow.matches(first)):
 		return joinIsSuspect

@@ -1,6 +1,7 @@
 package iterator
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -72,10 +73,28 @@ type attempts struct {
 	isCentered bool
 	// missedDigests identifies the windows without the position after which a search has started.
 	missedDigests []uint32
+	// replyDigest covers the replies since the last retry, and retryDigest those of the attempt before it.
+	// equalRetryCount counts the consecutive attempts that have had the replies of the one before.
+	replyDigest, retryDigest uint64
+	equalRetryCount          int
 	// foundHash is that of the row after which the position was last found.
 	foundHash uint64
 	// lastRead has given the last reply with rows.
 	lastRead *pendingRead
+}
+
+func (a *attempts) addReply(reply *Reply) {
+	for index := range reply.Rows {
+		a.replyDigest = bits.RotateLeft64(a.replyDigest, 7) + reply.Rows[index].Hash
+	}
+}
+
+// endAttempt compares the replies since the last call with those of the attempt before.
+func (a *attempts) endAttempt() {
+	if a.equalRetryCount++; a.replyDigest != a.retryDigest {
+		a.equalRetryCount = 0
+	}
+	a.retryDigest, a.replyDigest = a.replyDigest, 0
 }
 
 // need is the part of a demand that the next batches are read for.
@@ -136,6 +155,7 @@ func (r *cursorReader) acceptReply(reply *Reply) (*Batch, error) {
 	r.awaited, r.onReply, read.reply = nil, nil, reply
 	if reply.Err == nil {
 		r.prepareReply(read)
+		r.attempts.addReply(reply)
 	}
 	batch, err := onReply()
 	if batch == nil || err != nil {

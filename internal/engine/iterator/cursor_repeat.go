@@ -197,14 +197,29 @@ func (r *cursorReader) checkRanks(
 	}
 	rest := Reply{Rows: rows[1:], NextCursor: reply.NextCursor}
 	consumedCount, _ := detector.countRows()
-	ahead := newLookahead(r, &rest, rows[:1])
-	canContinue := func(*Reply) bool { return ahead.rowCount-2*r.getMaxLimit() < consumedCount }
-	return ahead.run(maxRankLookahead, canContinue, func(result lookaheadResult) (*Batch, error) {
+	return r.seekCycle(newLookahead(r, &rest, rows[:1]), consumedCount, cycleRepeatCount, func(result lookaheadResult) (*Batch, error) {
 		if err := detector.acceptRankRepeat(&rows[0], result); err != nil {
 			return nil, err
 		}
 		found.end = found.cut + 1
 		return then()
+	})
+}
+
+// seekCycle runs ahead over about consumedCount rows, and starts anew from a reply with a row that has come again, in up to
+// roundCount rounds. An insertion before a hidden offset brings rows back once, and a cycle in each round.
+func (r *cursorReader) seekCycle(
+	ahead *lookahead,
+	consumedCount int64,
+	roundCount int,
+	then func(lookaheadResult) (*Batch, error),
+) (*Batch, error) {
+	canContinue := func(*Reply) bool { return ahead.rowCount-2*r.getMaxLimit() < consumedCount }
+	return ahead.run(maxRankLookahead, canContinue, func(result lookaheadResult) (*Batch, error) {
+		if result != lookaheadRecurred || roundCount == 1 {
+			return then(result)
+		}
+		return r.seekCycle(newLookahead(r, ahead.last, nil), consumedCount, roundCount-1, then)
 	})
 }
 

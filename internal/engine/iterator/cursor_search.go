@@ -30,7 +30,7 @@ func (c *Contract) getNearbyRows() int64 {
 
 // retry has the first cursor of the hint read again. It returns no batch, since a token would forget retryCount.
 func (r *cursorReader) retry() (*Batch, error) {
-	if r.attempts.retryCount == maxRetries {
+	if r.attempts.endAttempt(); r.attempts.retryCount == maxRetries {
 		return r.refusePosition()
 	}
 	r.attempts.retryCount++
@@ -44,6 +44,9 @@ func (r *cursorReader) refusePosition() (*Batch, error) {
 	fail := func() (*Batch, error) { return nil, r.newChangedError() }
 	if r.contract.IsAddressable() || r.attempts.lastRead == nil {
 		return fail()
+	}
+	if r.attempts.equalRetryCount >= cycleRepeatCount { // Equal replies that do not join show a fault, and no change.
+		return nil, newLeadBackError()
 	}
 	return r.rejectCycle(r.attempts.lastRead.reply, maxJoinLookahead, fail)
 }

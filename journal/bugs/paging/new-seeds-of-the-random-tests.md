@@ -7,5 +7,4 @@
 - **Fix:** Every time order extends a scan whose token would not advance. A restarted run does not suspect that loop, a search that ends with its reply forgets the predecessor,
   and the last refusal of a position looks for a cycle.
 - **Cost:** That refusal reads up to 32 further replies.
-- **Open:** A source whose cursors lead back only at some limits still gets `source_changed` (seeds 7710298, 7730118 and 8813739). A changing unordered source got `cursor_loop` in seed 7710016.
 - **Test:** The known seeds of those tests.

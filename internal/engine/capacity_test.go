@@ -211,9 +211,11 @@ func addScope(configure func(*testSource)) func(*testSource) {
 }
 
 func TestFullTokenWithoutScopeHashesListsItsSourcesAsUnverified(t *testing.T) {
-	for sourceCount, expectedCount := range map[int]int{60: 0, 122: 122} {
-		node := newTestEngine(t, newNamedSources(sourceCount, 3, addScope(makeSeekable(24))))
-		first := requirePage(t, node, api.SearchRequest{Query: "*"})
+	node := newTestEngine(t, newNamedSources(60, 60, addScope(makeSeekable(24))))
+	request := api.SearchRequest{Order: api.OrderOldest}
+	for queryText, expectedCount := range map[string]int{"*": 0, findLongestQuery(node, request): 60} {
+		request.Query = queryText
+		first := requirePage(t, node, request)
 		require.Len(t, first.UnverifiedSources, expectedCount)
 		require.Len(t, requirePage(t, node, api.SearchRequest{PageToken: first.NextPageToken}).UnverifiedSources, expectedCount)
 	}

@@ -31,7 +31,7 @@ func (w *openedWalk) checkGuard(index int) {
 func (w *openedWalk) lacksGuard(index int, bound *boundSource) bool {
 	walkPlan, state, capabilities := w.token.Plan, &w.token.State.Sources[index], &bound.capabilities
 	planned := &walkPlan.Sources[index]
-	lacksScope := planned.ScopeHash == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
+	lacksScope := planned.GetScopeHash() == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
 	lacksFormat := capabilities.ReportsStreamFormat && !capabilities.MayOmitStreamFormat &&
 		state.StreamFormat == 0 && state.RowCount > 0 && (!state.IsRestarted || state.Continuation.Position != "")
 	return !planned.PinsSettings() || lacksScope || lacksFormat || walkPlan.UsesContract && walkPlan.LacksLaterSettings(index, capabilities) ||

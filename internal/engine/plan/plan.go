@@ -44,6 +44,8 @@ type Plan struct {
 	UsesCatalog bool
 	// Sources is sorted by name.
 	Sources []Source
+	// ScopeChecksum, unless it is zero, stands for the ScopeHash of all sources. See scope_checksum.go.
+	ScopeChecksum int
 	// SlotBudget is the number of token bits that the sources' cursors share, or zero if all of them fit.
 	SlotBudget int
 	// ReadSourceCount, unless it is zero, is about the greatest number of sources that the request reads. A token does not hold it.
@@ -70,6 +72,8 @@ type Source struct {
 	KeyRules source.KeyRules
 	// ScopeHash covers source.SettingHashes.Scope. It is zero if the source can have none, or the walk began with a release that lacks it.
 	ScopeHash int
+	// RestoredScopeHash replaces it if Plan.ScopeChecksum has shown its value. A token does not hold it.
+	RestoredScopeHash int
 	// MaxFileMemoryBytes is source.Capabilities.MaxFileMemoryBytes as it was on the first page. It is zero if no file can decide a
 	// match, and before token format 4.
 	MaxFileMemoryBytes int

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -21,10 +22,13 @@ func hashScope(capabilities *source.Capabilities) int {
 
 func reduceScope(scope uint64) int { return int(scope%maxScopeHash) + 1 }
 
+// GetScopeHash returns the hash of the scope in which the walk began, or zero if that is unknown.
+func (s *Source) GetScopeHash() int { return cmp.Or(s.ScopeHash, s.RestoredScopeHash) }
+
 // checkScope returns a source_reconfigured error unless a source with capabilities has the scope in which the walk began.
 func (s *Source) checkScope(capabilities *source.Capabilities) *source.Error {
-	isPinned := func(scope uint64) bool { return reduceScope(scope) == s.ScopeHash }
-	if s.ScopeHash == 0 || slices.ContainsFunc(capabilities.SettingHashes.ListScopes(), isPinned) {
+	isPinned := func(scope uint64) bool { return reduceScope(scope) == s.GetScopeHash() }
+	if s.GetScopeHash() == 0 || slices.ContainsFunc(capabilities.SettingHashes.ListScopes(), isPinned) {
 		return nil
 	}
 	return source.Errorf(api.SourceReconfigured, "its url, its account, a constant parameter or its scope_id changed; "+

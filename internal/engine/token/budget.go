@@ -174,6 +174,19 @@ func (t *Token) reserveRoom() error {
 	return &BudgetError{Usage: usage, Order: walkPlan.Order, SourceCount: len(walkPlan.Sources)}
 }
 
+// addScopeChecksum gives checksum to a plan that has left out its scope hashes, if every state then still fits. Its few bytes
+// decide no method and no slot.
+func (t *Token) addScopeChecksum(checksum int) {
+	const restartWidth = 8 * 8 // The source that it refuses gets a scope hash of its own when it is restarted.
+	couldReposition := t.checkRepositionedSize() == nil
+	t.Plan.ScopeChecksum = checksum
+	if _, worstExcess := t.measureExcess(); worstExcess > -restartWidth || couldReposition && t.checkRepositionedSize() != nil {
+		t.Plan.ScopeChecksum = 0
+		t.EncodePlan()
+	}
+	t.directory.restoreScopeHashes(t.Plan)
+}
+
 // restoreOrders gives the sources that have fallen back to no order their methods in preferred again, if the worst state
 // then fits. A full token then costs requests or marks, whereas a change in a source without an order costs its position.
 func (t *Token) restoreOrders(preferred []plan.Source) {

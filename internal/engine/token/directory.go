@@ -105,6 +105,12 @@ func (d *Directory) mayLackRanges(name string) bool {
 	return connector == nil || !new(connector.Capabilities()).AllowsRanges()
 }
 
+func (d *Directory) restoreScopeHashes(walkPlan *plan.Plan) {
+	if d != nil {
+		walkPlan.RestoreScopeHashes(d.connectorByName)
+	}
+}
+
 func (d *Directory) hasCatalog() bool { return d != nil && d.catalog != nil }
 
 // hasAmbiguousName reports whether a hash would not identify some source of walkPlan.

@@ -49,13 +49,15 @@ var sourceColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.ExtraRowCost }, func(s *plan.Source, value int) { s.ExtraRowCost = value }},
 }
 
-// trailingColumns end a plan. Those after the last one with a value above zero are left out.
+// trailingColumns end a plan. Those after the last one with a value above zero are left out, unless a scope checksum follows.
 var trailingColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.MaxFileMemoryBytes }, func(s *plan.Source, value int) { s.MaxFileMemoryBytes = value }},
 	{func(s *plan.Source) int { return s.MaxFileBytes }, func(s *plan.Source, value int) { s.MaxFileBytes = value }},
 	{func(s *plan.Source) int { return s.MaxTextBytes }, func(s *plan.Source, value int) { s.MaxTextBytes = value }},
-	{func(s *plan.Source) int { return s.ScopeHash }, func(s *plan.Source, value int) { s.ScopeHash = value }},
+	{getScopeHash, func(s *plan.Source, value int) { s.ScopeHash = value }},
 }
+
+func getScopeHash(planned *plan.Source) int { return planned.ScopeHash }
 
 func newFormatHashColumn(shift int) sourceColumn {
 	return sourceColumn{
@@ -179,6 +181,9 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 			usedLength = len(buffer)
 		}
 	}
+	if walkPlan.ScopeChecksum > 0 {
+		return compress(appendInteger(buffer, walkPlan.ScopeChecksum))
+	}
 	return compress(buffer[:usedLength])
 }
 
@@ -266,6 +271,9 @@ func readSources(reader *textReader, walkPlan *plan.Plan) error {
 		for index := range walkPlan.Sources {
 			column.set(&walkPlan.Sources[index], reader.readInteger(plan.MaxFileMemoryBytes+1))
 		}
+	}
+	if reader.text != "" {
+		walkPlan.ScopeChecksum = reader.readInteger(plan.MaxScopeChecksum + 1)
 	}
 	if reader.hasFailed {
 		return errMalformed

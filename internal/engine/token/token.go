@@ -55,8 +55,13 @@ type Token struct {
 // *BudgetError if some later token of the walk might not fit, or a *StaleCatalogError. directory may be nil.
 func New(walkPlan *plan.Plan, pageSize int, directory *Directory) (*Token, error) {
 	created := &Token{Plan: walkPlan, PageSize: pageSize, directory: directory}
+	scopeChecksum := plan.ComputeScopeChecksum(walkPlan.Sources)
+	hadScopes := hasValue(walkPlan, getScopeHash)
 	if err := created.selectLayout(); err != nil {
 		return nil, err
+	}
+	if hadScopes && !hasValue(walkPlan, getScopeHash) {
+		created.addScopeChecksum(scopeChecksum)
 	}
 	created.State = merge.NewState(walkPlan.GetMergePlan())
 	return created, nil
@@ -140,6 +145,7 @@ func DecodePayload(payload Payload, directory *Directory) (*Token, error) {
 		return nil, errMalformed
 	}
 	assignSlotWidths(walkPlan)
+	directory.restoreScopeHashes(walkPlan)
 	opened.State = &merge.State{Sources: make([]merge.SourceState, len(walkPlan.Sources))}
 	decoder.level = levels[levelIndex]
 	if decoder.codeState(opened.State); !decoder.Reader.IsAtEnd() {

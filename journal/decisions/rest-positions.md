@@ -45,7 +45,8 @@ That choice costs requests. These are those of a walk over 1,000 rows at rest, a
 | 1 or 8 | 20 and 15 | 20 and 20 |
 | 300 | 24 and 16 | 27 and 26 |
 
-An API that lowers each limit to 30, and ends only with an empty reply, takes 1.5 to 2.6 times the requests.
+An API that lowers each limit to 30, and ends only with an empty reply, takes 1.5 to 2.6 times the requests. A scan of 3,000 rows of which 5% match takes 112 requests
+instead of 40, about as many as with offset paging (103), because the engine splits it into ranges.
 
 Sources without the declaration, partitions, stored tokens and gateway entries of 0.7.0 keep the connector's cursors. Those now count their consumed ties, in
 bits that an offset never reached and that the successors' hashes gave up (20 bits each instead of 31).

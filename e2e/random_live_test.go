@@ -22,6 +22,11 @@ func TestRandomChangesNearAPosition(t *testing.T) { walkRandomSeeds(t, 80, false
 
 func TestRandomChangesBehindAGateway(t *testing.T) { walkRandomSeeds(t, 80, true, walkChangingSources) }
 
+// With this seed 294 rows of an unordered source get later times between two reads of one page.
+func TestRowsEditedWithinAPageAreNoCursorLoop(t *testing.T) {
+	walkSeedRange(t, 721872, 1, true, walkChangingSources)
+}
+
 // With this seed the last 68 rows that were delivered are edited, and pass the 3 rows that remain.
 func TestEditedRowsThatPassAFewOthersHideNone(t *testing.T) {
 	walkSeedRange(t, 10796, 1, false, walkChangingSources)

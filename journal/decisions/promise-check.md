@@ -226,5 +226,3 @@ can measure, so it did not cover the stripes that such a round trip starts eithe
 
 - With those large rows, a gateway's peak resident memory was 135, 206 and 217 MiB for a limit of 128 MiB, and 162 MiB on 75e3c777. With the default limit and 128 clients it stayed
   below the limit. The known issues state this.
-- With seed 721872 of `TestRandomChangesBehindAGateway`, 294 rows of an unordered source are edited inside a page. The page is refused with `cursor_loop` instead of
-  `source_changed`, in 4 of 4 runs on 9cc982a5. A source that keeps shuffling can get that code too.

@@ -119,8 +119,8 @@ func (r *cursorReader) reproduceJoin(
 	onReply = func(reply *Reply) (*Batch, error) {
 		sharedCount := min(len(reply.Rows), end-offset)
 		rest := reply.Rows[sharedCount:]
-		isShared := haveEqualHashes(reply.Rows[:sharedCount], r.buffer.rows[offset:offset+sharedCount])
-		if isShared && len(rest) > 0 && rest[0].Hash == later.reply.Rows[0].Hash {
+		isShared := slices.EqualFunc(reply.Rows[:sharedCount], r.buffer.rows[offset:offset+sharedCount], hasSameKeyAndID)
+		if isShared && len(rest) > 0 && hasSameKeyAndID(rest[0], later.reply.Rows[0]) {
 			return r.reproduceJoin(first, end, later, roundCount-1, then)
 		}
 		if replyCount++; !isShared || len(rest) > 0 || !reply.NextCursor.Valid || replyCount == maxRereadReplies {
@@ -130,6 +130,11 @@ func (r *cursorReader) reproduceJoin(
 		return readNext(reply.NextCursor)
 	}
 	return readNext(start.cursor)
+}
+
+// hasSameKeyAndID is false for a row whose edit, between two reads, may have imitated a cursor that leads back.
+func hasSameKeyAndID(left, right ScannedRow) bool {
+	return left.Hash == right.Hash && left.Key == right.Key
 }
 
 // recoverFromContradiction handles a failure of proof.locate. A loop counts only if a search from the start of the

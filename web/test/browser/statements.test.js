@@ -61,6 +61,21 @@ test("the source picker takes the filtered sources on Enter, keeps ticks on a cl
   await user.waitForText("2 sources");
 });
 
+test("a click on Next that applies the source picker shows the first page of the new search", async (context) => {
+  const user = await openPage(context);
+  await user.submitRequest({ sources: ["mail-a", "mail-b"] });
+  await user.waitUntilRecorded();
+  await user.page.locator("#source-summary").click();
+  await user.page.getByRole("checkbox", { name: "mail-b" }).uncheck();
+  await user.page.locator("#next").click();
+  await user.waitUntilLoaded();
+  assert.equal(await user.page.locator("#row-range").textContent(), "Rows 1 to 50");
+  const { rows } = await demo.fetchRows({ query: "*", sources: ["mail-a"] }, Infinity);
+  await user.assertRows("Rows 1 to 50", rows.slice(0, 50));
+  await user.page.locator("#next").click();
+  await user.assertRows("Rows 51 to 100", rows.slice(50, 100));
+});
+
 test("a term report keeps its scope after a click on a term, counts a repeated term once, and names a missing field", async (context) => {
   const user = await openPage(context);
   /** @param {string} terms */

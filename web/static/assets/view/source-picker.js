@@ -44,6 +44,16 @@ export class SourcePicker {
       this.#popover.hidePopover();
       onApply();
     });
+    this.#guardNextButton();
+  }
+
+  /** A click outside starts a new search. If that click also reached Next, it would skip the first page of that search. */
+  #guardNextButton() {
+    let wasEditedAtPress = false;
+    window.addEventListener("pointerdown", () => (wasEditedAtPress = this.#isEdited), { capture: true });
+    /** @param {MouseEvent} event Its detail is 0 for a key press. */
+    const discardClick = (event) => wasEditedAtPress && event.detail > 0 && event.stopImmediatePropagation();
+    getElement("next", HTMLElement).addEventListener("click", discardClick, { capture: true });
   }
 
   /** The names of the selected sources, or undefined for all. */

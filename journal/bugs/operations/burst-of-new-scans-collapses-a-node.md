@@ -17,6 +17,9 @@ These runs alternated the builds on 32 cores. The host withheld up to 7% of the 
 | alone, in the same series | fixed | 3 of 3 | 477 to 480 | 18.3 to 20.1 |
 | alone, on a quieter host | without the shared compressors | 3 of 3 | 470 to 477 | 8.4, 21.1 and 21.1, with 8.8 to 9.3 cores |
 | alone, on a quieter host | fixed | 3 of 3 | 458 to 463 | 21.5 to 21.8, with 7.3 to 7.8 cores |
+| alone, in a later series | 62fbb870 | 3 of 3 | 471 to 472 | 19.9 to 21.1 |
+| alone, in that series | fixed, with half of the 4% for one caller | 3 of 3 | 466 to 480 | 22.1 to 22.6 |
+| three at a time, in that series | the same | 9 of 9 | 475 to 482 | 3.5 to 13.8 |
 
 **The rate of d9fd47e2 is not back.** The independent test measured 32 pages/s for it. The scans' share of the memory bounds the rate: at 22 pages/s it is fully in use, while most cores
 are idle. A page keeps 64 bytes for each of its 92,000 scanned rows until its row list is built, where d9fd47e2 kept 48. Freeing the rows that did not match with their batch is the next thing to try.

@@ -1,0 +1,134 @@
+# Known bugs
+
+[The README](../README.md#known-issues) lists the open bugs that have an expected failure. This page has the others, and [`bugs`](bugs) has the fixed ones.
+
+## Open, with no test yet
+
+Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
+
+### Paging
+- A time order with a catalog over 140 to 260 gateway sources without `null_keys` is refused on its first page, although 62fbb870 read it to the end. A token of that release that had overflowed with 600 such sources stays refused.
+- A row that is inserted where a walk turns around came twice without `may_repeat`, six times. Not traced.
+- The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
+- The reserve for a source that a gateway scans is a constant that a test compares with the codec. It is not derived from it.
+
+### Connectors
+- A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
+- OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later, and a stored time order ignores Gmail's hidden folders.
+- On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails.
+- By reading: ServiceNow's probe of the scope accepts a readable column whose condition the server ignores for lack of `query_match`.
+
+### Queries
+- `person:` with a display name scans a MySQL table, and a PostgreSQL table without the indexes that `check` prints.
+- Seven or more plain lines are refused as a list. A ledger of the web page or the Go client gets that refusal for a query that an earlier release accepted.
+- `-a@x` with an address on the next line is read as a list, with no notice.
+- Under a gateway entry of 62fbb870, an alias misses display names until the entry is printed again.
+
+### Exports and the web page
+- A ticket's attachments have no natives in a production, and those that could not be read are never requested again.
+- A second walk recognizes a reported result cap by the text of its error.
+- A kill while a repair publishes its manifest can need one more run. The syncs of directories have no automated test.
+- The CSV of a term report lacks its query, sources and time. `allow_incomplete` on the web page covers every source.
+- `download.py` has no lock on Windows.
+
+### Limits and access
+- The rate of new scans on one node is 22 pages/s, where d9fd47e2 had 32 ([the collapse](bugs/operations/burst-of-new-scans-collapses-a-node.md)).
+- Sources whose searched fields differ each bind the query, with no lease. A queued page counts 40 KiB however many sources it has.
+- Long OCR runs and long matching no longer name the source, but those searches were not seen to finish.
+- A reload, like a restart, can leave more database connections than `max_concurrency`.
+- The audit line of a refused query such as `id!=x` holds the id. A page's `row_offset` includes the rows of a source that the caller may not read.
+- `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` probably failed once at idle CPU priority. In 20 later runs its peak was 60 to 62 MiB of 64.
+
+## Known at 62fbb870 and not closed
+
+| No. | What happens | State |
+| --- | --- | --- |
+| K1 | On 75e3c777, 1 of 12,084 walks of a constantly changing unordered source with fixed pages lost 5 unchanged rows. It fits the limit of two opposite shifts, but ten reruns of the seed did not show it. | Not examined. |
+| K2 | A gateway with `memory_limit: 128MiB` reached 206 to 217 MiB with 32 clients and rows of 200 to 750 KB (162 on 75e3c777, so it got worse). Cause not isolated; the buffers that encode and compress are not leased. | Not examined. |
+| K3 | Four concurrent exports of mails of 1 MB with colored logs took a node to 511 to 561 MiB at the default limit of 512, in 5 of 6 runs. Cause not established; no later measurement is recorded. | Not examined. |
+| K4 | At ten times its peak, a node serves only 13 to 32% of that peak, with a p99 of up to 27 times the floor, also without TLS and with HTTP/2. `overload_collapses_goodput` failed once (22%) beside other load. Cause not isolated. | Not examined. |
+| K5 | One valid request got `internal_error` under overload through gateways. The log was lost; a cut stripe (fixed in ecb161ac) is only the likely cause. | Not examined. |
+| K7 | An internal test of `service/node` failed once. Its name was lost, and it did not recur. | Not examined. |
+| K8 | Before format 6: one bookmark once gave different rows twice in one state of the sources. The only guess, a failed fetch of the row list, is untested. | Not examined. |
+| K9 | Before format 6, seed 52: an unordered source behind a gateway gave `cursor_loop` for 5 s and then repeated a row unmarked. Cause not found. | Not examined. |
+| K10 | Before format 6, seed 9102: an unchanged row in a long run of unordered ties came `late` although no page was incomplete. Not traced. | Not examined. |
+| K11 | 5 or 6 requests were in flight for a limit of 4 in 7 of 163 runs, about a second after a fault had ended. One cause was fixed later; another run (555 ms after a fault) has none. | Not examined. |
+| K12 | Before format 6: an unordered source behind a gateway gave `source_changed` with no deletion (1 of 154 runs), and 2 of 2,000 counts behind a gateway gave `invalid_response` (one cause found). | Not examined. |
+| K13 | A row that is inserted, backdated or moved behind the position, or into a source that has ended, is missed. Only a catch-up finds it; `fedsearch search` and plain HTTP clients have none. | No fix exists, or an attempt failed. |
+| K14 | A delivered row whose key is edited to lie ahead comes again without `may_repeat`, for clients without a ledger. | No fix exists, or an attempt failed. |
+| K15 | In an unordered source, rows that move or shuffle hide **unchanged** rows: 55 of 1,824 and 71 of 753 such walks, and 1 of 1,624 with edits that move rows. The source is only listed as unverified. | No fix exists, or an attempt failed. |
+| K16 | The same changes repeat rows unmarked: 34 of 1,824 and 50 of 753 walks; with edits, 7 rows in 1 of 759 walks on nearly final code. | No fix exists, or an attempt failed. |
+| K17 | A cursor of an unordered source that leads far back, or a cycle in a long run of unordered ties, repeats rows unmarked; a cycle is refused only after about six times the source's rows. The brief says that looping responses are rejected. | No fix exists, or an attempt failed. |
+| K18 | A source with fixed or one-row replies hides an unchanged row if it shifts back and forth between all reads. | No fix exists, or an attempt failed. |
+| K20 | A tie that moves within over 1,000 unordered ties, or 10 replies of them, repeats once unmarked. | No fix exists, or an attempt failed. |
+| K21 | Such a run repeats with the mark while each pass loses a tie, and fails after 255 passes. The source must be restarted. | Breaks no promise. |
+| K22 | A change beside the position of an unordered source, or retention of its anchor, fails the bookmark with `source_changed` until the source is read again from its start. `live.yaml`: 1,006 refused or incomplete pages in 15,195 resumes and 557 restarts, 1.4 to 2 times as many as d9fd47e2. | Breaks no promise. |
+| K23 | A bookmark that `run_ahead` refused after 128 replies stays refused when the source is repaired, until the guard is turned off. | A fix is known. |
+| K24 | Offsets that shift back and forth during a read give an unchanged tie `may_repeat` (5 of 33 runs). | An attempt was undone. |
+| K25 | After a change in an unordered source, or in a full token, all remaining rows of a source can carry `may_repeat`. | Not examined. |
+| K26 | A full token cannot notice a change of a source's settings, so such a change can lose or repeat rows. The source is listed as unverified. | A single changed source is refused; two at once are not. |
+| K27 | A time order over many sources with a catalog, or over more than 32 mailboxes, misses a row that is inserted **ahead** of the position, until a catch-up. | No fix exists, or an attempt failed. |
+| K28 | Bookmarks of large searches get `invalid_token` if the catalog file is lost, created anew or forked. The token alone does not resume them, as the brief demands. | Breaks no promise. |
+| K29 | With `allow_incomplete`, more than about 80 failed sources refuse the page. After any change of `sources`, new large searches are refused until `fedsearch catalog` runs. | Not examined. |
+| K30 | Many changes of settings void bookmarks, among them moving a source behind a gateway, any change of a REST address without `scope_id`, an upgrade of the OCR programs, and removing a token key. | Breaks no promise. |
+| K31 | One token gives other tokens, and so other bytes, if a gateway's reply is cut twice or for lack of memory, or if a source mints new cursors. The rows are the same. | Cut replies are fixed, but not those that end for lack of memory. |
+| K32 | The checkpoint of a count exceeds 4,000 characters over very many months, with a catalog (20 to 30 for each source), and in a term report (512 KiB). | Not examined. |
+| K33 | One row with a missing, duplicate or over-long id, or a match that cannot be cut to `max_row_bytes`, refuses its whole source until the data is corrected. | Not examined. |
+| K34 | A native source that answers high offsets with 501 or 503 could not be read to its end. Its test is gone; `null_keys` now avoids the probe. | Not examined. |
+| K35 | A capitalized term before a pasted name, as in `Kickback Dana <dana@north.example>`, is read as a part of the name and dropped. A notice says so. | No fix exists, or an attempt failed. |
+| K36 | Escapes, rewritten links and tagged or rewritten addresses (`dana+legal@`) are not matched in a mail's subject or in a field of a database or native source, with no sign. | Subjects are fixed, but not columns. |
+| K37 | Text in a PDF font with a wrong but plausible mapping is neither found nor listed. | No fix exists, or an attempt failed. |
+| K38 | Text in one non-Western charset that is declared as another is neither found nor listed. | A fix is known. |
+| K39 | Neither found nor listed: a phrase in a wrapped cell of a text table, in a split string of code or JSON, or interrupted in every reading of a PDF; the words of two touching PDF cells. | A fix is known. |
+| K40 | Neither found nor listed: quoted base64, undeclared UTF-7, HZ and Punycode, hex dumps, wiki or roff tags inside a word, touching fields of other record formats, and unreadable base64 below 4 KiB. | A fix is known. |
+| K41 | If an HTTP source answers a download with status 200 and an error in XML (on S3 also JSON), that error is searched in place of the file, with no sign. | An error with an `ETag` or `Last-Modified` is still searched in place of an object. |
+| K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. HTML in REST fields and stored markup are neither charged nor cancellable; an HTML body peaks at eight times its size, with at most 5.5 charged. | A fix is known. |
+| K44 | In `interleave`, a delivered mail that is moved to a later folder comes again under a new id, unmarked, **also in an export**. | A fix is known. |
+| K45 | At a change of direction between two mails of one second, a move repeats that second's mails with the mark. | Not examined. |
+| K46 | A copy that is moved across 16 or more copies of its message at a change of direction is lost until a catch-up. The manual does not name this case. | A fix is known. |
+| K47 | A busy mailbox (moves into over 3 finished folders), or a folder that is refused or opens again, fails the bookmark with `source_changed`. The source must be restarted. | A fix is known. |
+| K48 | A link without `uid_validity` opens another mail after the only folder was replaced. | No fix exists, or an attempt failed. |
+| K50 | Gmail's "Folder size limits" hide older mail with no sign. | A fix is known. |
+| K51 | A Maildir that is restored beside its original shares its UIDVALIDITY, which can hide the copies. | A fix is known. |
+| K52 | Gmail's download budget starts at zero after a restart or a change of owner, and each replica has a whole one, so Google can still suspend the account. | Not examined. |
+| K53 | An OpenSearch node that has left its cluster, or a stale replica, omits the latest documents with no sign (121 of 200 in one walk). | A fix is known. |
+| K54 | A long keyword beside a shorter one in an array is missed if it was indexed before `ignore_above` was raised. | No fix exists, or an attempt failed. |
+| K55 | A number in Java's syntax, such as `12f`, is no possible match of a comparison that 12 fails. | Breaks no promise. |
+| K56 | An index with a read block behind an alias without a wildcard refuses the whole source. | Not examined. |
+| K57 | A list of numbers is up to 150 times slower than words on OpenSearch, and can time out. | Not examined. |
+| K58 | With several hosts in a `dsn`, a failover to a lagging standby omits rows with no sign, unless `target_session_attrs=primary` is set. MySQL lists hosts in the same way. | A standby with a slow or silently broken link, and a MySQL replica without `read_only`, are not noticed. |
+| K59 | A database pool whose connections are all dead and busy waits for their timeouts. A host that accepts logins and hangs on queries is not passed over. | A fix is known. |
+| K62 | A false `pushdown`, `null_keys`, order, `response.max_results` or `credentials_check` loses rows with no sign. `check` tests only a sample, and a catch-up misses the rows of a false `pushdown` too. | No fix exists, or an attempt failed. |
+| K63 | A pushed text misses a word with markup, a soft hyphen, a zero-width character, a CJK line break or a Turkish i. | No fix exists, or an attempt failed. |
+| K64 | A pushed keyword misses an address inside `Name <address>` or a list. | No fix exists, or an attempt failed. |
+| K65 | An undeclared result cap ends a walk early if it lies in the last run of ties, in an order without a key or time, or after an empty last reply. | Short last runs are fixed. |
+| K67 | Bookmarks fail with `source_reconfigured` when a list of Graph mailboxes shrinks to one, unless a comma follows it. | Breaks no promise. |
+| K68 | If Graph's refusal of a mailbox starts or ends during a walk, the walk passes messages; one withheld row says so. A refused guest or user without an address has no row in ordinary searches. | Breaks no promise. |
+| K69 | Without `units`, Gitea's omission of all issues or all pull requests may only list the source as unverified. | An attempt was undone. |
+| K71 | Jira, ServiceNow, Graph, Exchange, Gmail and the sign-in providers are tested only against mocks; Amazon S3, Amazon OpenSearch and Elasticsearch not at all. | Not examined. |
+| K75 | The web page's check shows a moved mail as new and its old id as gone, if a page had shown the new id. Rows that were on screen only briefly are listed again. | No fix exists, or an attempt failed. |
+| K76 | If a catch-up's checkpoint is refused, the user must delete two files and cut the export to `byte_count` by hand. | A fix is known. |
+| K77 | A token of an earlier release misses many changes of a source's settings, and then loses rows instead of failing. Pages only "usually" list the source as unverified. | No fix exists, or an attempt failed. |
+| K78 | A search that read a gateway of 0.3.0 or earlier through nodes of another version can miss or repeat rows. | No fix exists, or an attempt failed. |
+| K79 | A stored interleave that filters at a gateway continues in another order. Stored walks over a source without `null_keys` lose Previous, and a search of 0.6.0 fails if a proxy prefix changes. | Not examined. |
+| K80 | An early token gives different rows for large files on processes with different `memory_limit`. | No fix exists, or an attempt failed. |
+| K81 | The manifest falsely says that the scope changed if an IMAP gateway of 0.4.0 or earlier is upgraded during an export. | A fix is known. |
+| K82 | A resumed export of 0.3.0 or earlier reports a saved original as missing if its record was deleted. | No fix exists, or an attempt failed. |
+| K83 | No earlier release reads this one's tokens or gateway protocol, so a rollback loses every new bookmark and checkpoint, and a rolling update fails pages. | Breaks no promise. |
+| K84 | With TLS and HTTP/1.1 clients, a node collapses at ten times its peak: it serves 5 to 7% of the peak, and a second caller loses 63 to 81%. | A fix is known. |
+| K85 | Nodes that overload a source without `limits` can drop their bound on its queue, and a light caller waits 4.3 to 6.9 s instead of 2.5 (8 of 345 runs). | A fix is known. |
+| K86 | Gateways queue before they shed: the p99 is 2 to 4 s from 2,000 pages/s, and requests for a saturated source wait up to `source_timeout`. At full size, 7,400 connections left a gateway 54 of 512 MiB, and one site refused 19% of the pages at twice the readers. | A fix is known. |
+| K87 | A source that times out on one replica fails the pages in flight. A download from a newly frozen replica waits for its timeout. One replica's 503 with `Retry-After` pauses the whole source. | Downloads are fixed. |
+| K88 | Behind a proxy on the node's side of the WAN, trials of parity make a nearly full link worse. | A fix is known. |
+| K89 | Under an undeclared quota, a scan's page takes minutes and is refused with `timeout`. | Not examined. |
+| K90 | Groups of processes without a link, such as the two fleets of an upgrade, each use a source's whole `limits`. | Not examined. |
+| K91 | In a partition, each group sends at least one request at a time (11 in flight for a limit of 4 in one run). | Not examined. |
+| K92 | A source that goes on with a cancelled request exceeds `max_concurrency`. | Not examined. |
+| K93 | Step 2 of a key rotation put 5 requests in flight for a limit of 4, in 3 of 5 runs before format 6. The fix was not kept, and the known issues omit it. | Not examined. |
+| K94 | With one slot, a slow download without byte ranges fails pages with `rate_limited`. | Not examined. |
+| K95 | Counts that exceed an undeclared quota with a long `Retry-After` delay other users' pages. | Not examined. |
+| K96 | Resuming can be slow: the p99 is 957 to 2,691 ms over 60 uneven sources and 439 to 936 through sites, for a floor of 300. The manual lists 14 rows of missed targets. No run had over 200 nodes, where the brief names up to 1,000 machines. | Not examined. |
+| K97 | 42 of 720 random walks take over twice the requests of a sequential read. | Not examined. |
+| K98 | A copied session cookie works after sign-out until it expires, and a login code can be redeemed twice within two minutes. A disabled user keeps access for the session (15 minutes by default, up to 24 hours). | No fix exists, or an attempt failed. |
+| K99 | The first token key also admits peers, and an owner does not check grants, so that key reads every source. | Breaks no promise. |
+| K101 | `/metrics` needs no authentication and names the sources, as does an explanation for a caller without the grant. | `/metrics` is fixed; explanations still name sources. |

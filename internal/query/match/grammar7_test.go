@@ -197,3 +197,12 @@ func TestLoginWithADelimiterMatchesInAList(t *testing.T) {
 	assert.Equal(t, truthTrue, evaluateValue(t, filter, "cc", "auth0|1a2b, auth0|5f7c"))
 	assert.Equal(t, truthFalse, evaluateValue(t, filter, "cc", "auth0|1a2b"))
 }
+
+func TestLoginMatchesDespiteAnInvisibleCharacter(t *testing.T) {
+	filter := bindToPartySchema(t, query.Grammar7, danaQuery)
+	for value, expected := range map[string]truthValue{
+		"da\u200bna": truthTrue, "bob; da\u00adna": truthTrue, "\u200eU0417": truthTrue, "da\u200bna@y.example": truthUnknown, "Da\u200bna Lee": truthFalse,
+	} {
+		assert.Equal(t, expected, evaluateValue(t, filter, "cc", value), value)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/query/fold"
 )
 
 const (
@@ -24,7 +25,7 @@ func newLoginTest(predicates []*query.Predicate, buffers *normalizer) scalarTest
 	for _, predicate := range predicates {
 		foldedLogins[string(foldConstant(predicate, predicate.Value, buffers))] = true
 	}
-	return func(text []byte, buffers *normalizer) truthValue {
+	testParties := func(text []byte, buffers *normalizer) truthValue {
 		isLogin := func(word string) bool { return foldedLogins[string(foldConstant(predicates[0], word, buffers))] }
 		rest := string(text)
 		result := toTruthValue(isLogin(rest))
@@ -37,6 +38,13 @@ func newLoginTest(predicates []*query.Predicate, buffers *normalizer) scalarTest
 			}
 			rest = rest[len(party):]
 			result = max(result, testParty(party, strings.ContainsRune(addressOpeners, delimiter), isLogin))
+		}
+		return result
+	}
+	return func(text []byte, buffers *normalizer) truthValue {
+		result := testParties(text, buffers)
+		if repaired, isChanged := fold.Repair(nil, text); isChanged {
+			result = max(result, testParties(repaired, buffers))
 		}
 		return result
 	}

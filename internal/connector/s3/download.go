@@ -68,8 +68,11 @@ func (r *refusal) mayBeAboutObject() bool {
 func isSubstitute(received *download, listed *object, revision source.RuleRevision) bool {
 	hasVersion := received.header.Get("ETag") != "" || received.header.Get("Last-Modified") != ""
 	isPage := strings.HasPrefix(strings.ToLower(received.MediaType), "text/html")
+	// A store that decompresses an object does not know its length in advance.
+	mediaType := strings.ToLower(received.MediaType)
+	mayBeError := received.header.Get("Content-Length") != "" || strings.Contains(mediaType, "xml") || strings.Contains(mediaType, "json")
 	return listed.Origin != nil && !hasVersion && int64(len(received.Content)) != listed.Size &&
-		(revision != source.RuleRevisionFormat6 || isPage || len(received.Content) == 0)
+		(revision != source.RuleRevisionFormat6 && mayBeError || isPage || len(received.Content) == 0)
 }
 
 // isAuthorized reports whether the store has checked the credentials before it refused.

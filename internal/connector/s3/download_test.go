@@ -144,8 +144,6 @@ func TestSearchesAnObjectThatTheStoreDecompresses(t *testing.T) {
 	intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
 		wordCount, isObject := map[string]int{"/records/bomb": 100_000, "/records/long": 1000, "/records/short": 1}[request.URL.Path]
 		if isObject {
-			// Google Cloud Storage omits ETag and Content-Length from such a reply, but not this header.
-			writer.Header().Set("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT")
 			writer.(http.Flusher).Flush()
 			_, _ = io.WriteString(writer, strings.Repeat("filler ", wordCount)+"zebra")
 		}

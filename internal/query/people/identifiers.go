@@ -33,7 +33,7 @@ var (
 	// accountPattern accepts the accounts of Auth0 and SharePoint, of Matrix, with the scheme acct, of XMPP with a resource, at an address
 	// literal, and of Notes. Their punctuation is a part of them too.
 	accountPattern = regexp.MustCompile(`^(?:[^\s@,;|]+(?:\|[^\s@,;|]+)*\|[^\s,;|]+|@[^\s@,;:]+:[^\s@,;]+|acct:[^\s@,;]+@[^\s@,;]+|` +
-		`[^\s@,;]+@(?:[^\s@,;/]+/[^\s@,;]+|\[[^\s@,;]+\])|[^@,;<>|/]+(?:/[^@,;<>|/]+)+@[^\s@,;<>|]+)$`)
+		`[^\s@,;]+@(?:[^\s@,;/]+/[^\s@,;]+|\[[^\s@,;]+\])|[^@,;<>|/]*[^\s@,;<>|/](?:/[^\s@,;<>|/][^@,;<>|/]*)+@[^\s@,;<>|]+)$`)
 	// nameSuffixPattern finds a department or a generation at the end of a name.
 	nameSuffixPattern = regexp.MustCompile(`\([^()]*\)$|, \d(?:nd|rd|th)$`)
 )

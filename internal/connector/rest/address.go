@@ -31,9 +31,6 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 	if httpsource.HasCode(err, api.SourceInvalidResponse) && c.isBeyondTotal(ctx, sent) {
 		return &batch{}, nil
 	}
-	if err == nil && c.Paging.Type == pagingOffset {
-		err = c.confirmShortPageEnd(ctx, read)
-	}
 	if err == nil {
 		err = c.checkGiteaUnits(ctx, request, read, counts)
 	}

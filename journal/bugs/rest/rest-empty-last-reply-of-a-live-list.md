@@ -7,4 +7,5 @@
 - **Cost:** A short reply before the end, whose length is no usual limit (a multiple of 5 from 10 on), makes the API send the next reply twice.
 - **Test:** `TestListThatEndsWithAnEmptyReplyEndsDespiteArrivals`, `TestOffsetListThatEndsWithAnEmptyReplyEndsDespiteArrivals`.
 
-`paging.type: offset` had the same fault in earlier releases, and has the same fix.
+`paging.type: offset` still has this fault, as in earlier releases.
+The fix was undone there. An independent test lost a last row there: a deletion emptied the next page, and an insertion at the front restored the repeated one. Offset paging again leaves the end to the engine, so its walk follows a live list. `TestDeletionAndInsertionAroundAnEmptyReplyEndNoOffsetList` shows the loss.

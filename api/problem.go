@@ -112,6 +112,8 @@ type Problem struct { //nolint:errname // RFC 9457 names it, and clients also us
 	Sources []SourceFailure `json:"sources,omitempty"`
 	// Position is the 1-based index, in Unicode code points, of the fault in an invalid query.
 	Position int `json:"position,omitempty"`
+	// LacksOperator is true if the query may be a pasted list, and "AND " at Position states the meaning that it had before 0.8.0.
+	LacksOperator bool `json:"lacks_operator,omitempty"`
 	// InvalidTerms lists every invalid term of a term report.
 	InvalidTerms []InvalidTerm `json:"invalid_terms,omitempty"`
 	// RetryAfterSeconds repeats the Retry-After header, which an export stream cannot send.

@@ -112,7 +112,20 @@ func (p *catchUpPass) readSources(ctx context.Context) error {
 	return p.state.SecondWalk.Run(&p.firstWalk, p.options.DropSources, func(request api.SearchRequest) error { return p.readWalk(ctx, request) })
 }
 
+// readWalk inserts AND wherever the node refuses the query of a stored ledger as a pasted list.
 func (p *catchUpPass) readWalk(ctx context.Context, request api.SearchRequest) error {
+	for {
+		err := p.readBatches(ctx, request)
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		text := []rune(request.Query)
+		if !isProblem || !problem.LacksOperator || !p.ledger.isStored || problem.Position < 1 || problem.Position > len(text) {
+			return err
+		}
+		request.Query = string(slices.Insert(text, problem.Position-1, []rune("AND ")...))
+	}
+}
+
+func (p *catchUpPass) readBatches(ctx context.Context, request api.SearchRequest) error {
 	isFirstWalk := p.state.Summary == nil
 	for batch, err := range p.server.streamBatches(ctx, request) {
 		if err != nil {

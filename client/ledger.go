@@ -32,6 +32,8 @@ type Ledger struct {
 	state ledgerState
 	// heldRows are the rows of an unfinished pass that may turn out to be moved or edited ones.
 	heldRows []api.Row
+	// isStored is true for the result of ReadLedger, whose query an earlier release may have accepted.
+	isStored bool
 }
 
 // ledgerState is the part of a Ledger that is stored as JSON.
@@ -62,7 +64,7 @@ func sortNames(names []string) []string { return slices.Compact(slices.Sorted(sl
 
 // ReadLedger returns the ledger that Save has written for search.
 func ReadLedger(reader io.Reader, search api.SearchRequest) (_ *Ledger, err error) {
-	loaded := new(Ledger)
+	loaded := &Ledger{isStored: true}
 	if loaded.rows, err = ledger.Read(reader, &loaded.state); err != nil {
 		return nil, err
 	}

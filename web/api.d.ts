@@ -96,6 +96,7 @@ declare namespace Api {
     detail: string;
     sources?: SourceFailure[];
     position?: number;
+    lacks_operator?: boolean;
     invalid_terms?: { index: number; term: string; detail: string; position?: number }[];
     retry_after_seconds?: number;
     profile?: Profile;

@@ -21,8 +21,9 @@ const (
 // termReport holds the terms of a count. The token has only the scope, and the rest of the checkpoint has the terms.
 type termReport struct {
 	count.TermState
-	// queries is parallel to Terms.
-	queries []*query.Query
+	// queries and firstIndexes are parallel to Terms. addTerms sets firstIndexes.
+	queries      []*query.Query
+	firstIndexes []int
 }
 
 // openTermReport returns nil unless request is a term report. It removes the terms from request and from its checkpoint.
@@ -111,7 +112,9 @@ func (r *termReport) addTerms(scope *query.Query) *query.Query {
 	if r == nil {
 		return scope
 	}
-	return scope.WithTerms(r.queries)
+	var distinct []*query.Query
+	distinct, r.firstIndexes = query.OmitRepeatedTerms(r.queries)
+	return scope.WithTerms(distinct)
 }
 
 // newTally returns the tally at the start of the report, or nil if r is nil.
@@ -125,7 +128,7 @@ func (r *termReport) newTally() *count.TermTally {
 // addCounts adds the counts by term to report, and the terms to its checkpoint.
 func (r *termReport) addCounts(report *CountReport, tally *count.TermTally, key []byte) error {
 	report.Terms = r.listTypedTerms()
-	report.TermCounts = tally.Describe(report.Terms, report.SourceNames, report.End)
+	report.TermCounts = tally.Describe(report.Terms, r.firstIndexes, report.SourceNames, report.End)
 	if report.End {
 		return nil
 	}

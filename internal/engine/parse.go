@@ -44,7 +44,7 @@ func (p *queryParser) parse(text string) (*query.Query, *api.Problem) {
 	}
 	problem := api.NewProblem(api.CodeInvalidQuery, "%v", err)
 	if queryError, ok := errors.AsType[*query.Error](err); ok {
-		problem.Position = queryError.Position
+		problem.Position, problem.LacksOperator = queryError.Position, queryError.LacksOperator
 	}
 	return nil, problem
 }

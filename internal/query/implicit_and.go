@@ -19,6 +19,8 @@ const (
 	maxAddressSpaceCount   = 2
 	maxScopedBoundaryCount = 1
 	maxListNoteCount       = 10
+	// maxItemWordCount is the mean number of words on a line above which lines are a passage of text, and no list.
+	maxItemWordCount = 4
 )
 
 // singleValueFields lists the fields of which a row has one value.
@@ -143,7 +145,7 @@ func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
 	isLong := boundaryCount-commaCount > maxListBoundaryCount || countByBoundary[boundarySpace] > maxAddressSpaceCount
 	isScopedList := isScoped && boundaryCount > maxScopedBoundaryCount && !mayBeSeparateTerms(run, isOnOwnLine && boundaryCount == countByBoundary[boundaryLineBreak])
 	switch {
-	case p.isNewQuery && (isLong || isScopedList):
+	case p.isNewQuery && (isLong || isScopedList) && !isPassage(run, countByBoundary):
 		return p.failBoundary(left, right)
 	case !isScoped && boundaryCount == 1 && commaCount == 1 && isCapitalized(left) && isCapitalized(right): // Weiss, Dana
 	case len(p.notes) < maxListNoteCount:
@@ -177,13 +179,41 @@ func mayBeSeparateTerms(run []conjunct, isOnOwnLine bool) bool {
 	first := run[0].terms[0]
 	hasAddress := func(operand conjunct) bool { return operand.terms[0].isAddress() }
 	hasTextSyntax := func(operand conjunct) bool { return strings.ContainsAny(operand.text, `"“*?`) }
+	// A pasted row of a spreadsheet has tabs, and a column of names or ids has capitals, digits or punctuation.
+	hasTab := func(operand conjunct) bool { return strings.Contains(operand.text, "\t") }
+	hasTypedLines := run[0].endsLine() && !slices.ContainsFunc(run, hasTab) && hasLowerCaseLine(run)
 	switch {
 	case run[0].isPlain():
 		return false
-	case isOnOwnLine, first.isAddress() && !slices.ContainsFunc(run[1:], hasAddress):
+	case isOnOwnLine, hasTypedLines && !first.isNegated && !run[0].isList(), first.isAddress() && !slices.ContainsFunc(run[1:], hasAddress):
 		return true
 	}
 	return !first.isNegated && (!isListedField(first.field) || !hasTextSyntax(run[0]) && slices.ContainsFunc(run[1:], hasTextSyntax))
+}
+
+// isPassage reports whether run is text that is wrapped over several lines.
+func isPassage(run []conjunct, countByBoundary map[boundary]int) bool {
+	lineBreakCount := countByBoundary[boundaryLineBreak]
+	return lineBreakCount > 0 && countByBoundary[boundarySpace] == 0 && !run[0].terms[0].isNegated && len(run) > maxItemWordCount*(lineBreakCount+1)
+}
+
+// hasLowerCaseLine reports whether a line of run after the first has only words in lower case.
+func hasLowerCaseLine(run []conjunct) bool {
+	isLowerCase := false
+	for index, operand := range run {
+		isLowerCase = isLowerCase && isLowerCaseWord(operand)
+		if operand.endsLine() || index == len(run)-1 {
+			if isLowerCase {
+				return true
+			}
+			isLowerCase = true
+		}
+	}
+	return false
+}
+
+func isLowerCaseWord(operand conjunct) bool {
+	return !strings.ContainsFunc(operand.getBody(), func(character rune) bool { return !unicode.IsLower(character) })
 }
 
 func isCapitalized(operand conjunct) bool {
@@ -192,7 +222,7 @@ func isCapitalized(operand conjunct) bool {
 }
 
 func (p *parser) failBoundary(left, right conjunct) error {
-	return &Error{Position: utf8.RuneCountInString(p.text[:right.offset]) + 1, Message: describeBoundary(left, right), lacksOperator: true}
+	return &Error{Position: utf8.RuneCountInString(p.text[:right.offset]) + 1, Message: describeBoundary(left, right), LacksOperator: true}
 }
 
 // InsertImpliedOperators returns text, the query of a stored export, with AND wherever Parse would refuse it as a pasted list.
@@ -205,7 +235,7 @@ func InsertImpliedOperators(text string) string {
 			return string(restated)
 		}
 		queryError, isQueryError := errors.AsType[*Error](err)
-		if !isQueryError || !queryError.lacksOperator {
+		if !isQueryError || !queryError.LacksOperator {
 			break
 		}
 		restated = slices.Insert(restated, queryError.Position-1, []rune("AND ")...)

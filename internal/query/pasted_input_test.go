@@ -45,12 +45,13 @@ func TestBrokenListIsRefusedAtItsFault(t *testing.T) {
 	for _, marked := range []string{
 		"@a, @b ^@c, @d", "@a, @b, @c ^@d", "@a ^@b; @c", "to:(@a, @b ^@c, @d)", "-to:@a,@b ^@c", "@a\n@b ^@c\n@d", "@a ^@b @c @d",
 		"to:(@a ^@b @c @d)", "invoice -@a ^@b @c", "from:@a ^@b @c", "@a, @b, ^@c@d", "^@a/@b",
-		"invoice -alice\t^bob\tcarol", "NOT alice\n^bob\ncarol", "-(alice\n^bob\ncarol)", "custodian:alice\n^bob\ncarol", "invoice -alice, ^bob, carol",
+		"invoice -alice\t^bob\tcarol", "NOT alice\n^bob\ncarol", "-(alice\n^bob\ncarol)", "custodian:Alice\n^Bob\nCarol", "invoice -alice, ^bob, carol",
 		"-Dana Weiss\n^Bob Lee\nCarol King", "a\n^b\nc\nd\ne\nf\ng", "\"a b\"\n^c\nd\ne\nf\ng\nh", "text:(wire\n^fee\nbribe)",
 		"custodian:(Dana ^Weiss, Bob Lee)", "custodian:(alice, bob ^carol, dave)", "custodian:alice, bob carol, ^dave",
 		"custodian:(Dana\t^Weiss\nBob\tLee)", "custodian:(1. alice\n^2. bob)", "custodian:(ali*\n^bob*)", "from:(Weiss, Dana\n^Lee, Bob)",
 		"invoice -alice\n^\"Bob Lee\"\ncarol*\ntime>2024-03-01", "-text:alice\n^bob\ncarol", "x\n-a\n^b\nc\nd\ne\nf\ng",
-		"custodian:(alice ^bob)", "custodian:(alice\nbob) ^custodain:carol", "-^Draft Dana <@a>",
+		"custodian:alice\t^bob\tcarol", "id:a17\n^a18\na19", "custodian:dweiss\n^u0417\nu0418", "custodian:a.lee\n^b.king\nc.day", "custodian:Lee\n^de Vries\nKing", "custodian:a\n^b\nc\nd\ne\nf\ng",
+		"Dana Weiss\n^Bob Lee\nCarol King\nAnn de Vries\nJo Day\nAl Roy\nEd Fox", "custodian:(alice ^bob)", "custodian:(alice\nbob) ^custodain:carol", "-^Draft Dana <@a>",
 	} {
 		marked = expandAddresses(marked)
 		text := strings.Replace(marked, "^", "", 1)
@@ -169,5 +170,19 @@ func TestRestatedQueryKeepsTheMeaningOfGrammar6(t *testing.T) {
 			continue
 		}
 		assert.Equal(t, earlier.Bind(mailSchema).String(), mustParse(t, InsertImpliedOperators(text)).Bind(mailSchema).String(), text)
+	}
+}
+
+func TestCustodianBeforeTwoPlainLinesKeepsItsMeaning(t *testing.T) {
+	for _, text := range []string{
+		"custodian:dana\nkickback\nbribe", "custodian:alice\nbob\ncarol", "from:Dana\r\nkickback\r\nZurich\r\n", "custodian:dana\nwire transfer\noffshore\n2024",
+		strings.Repeat("the fee was paid by wire to the agent\n", 12), "custodian:dana\n" + strings.Repeat("the fee was paid by wire\n", 8),
+	} {
+		earlier, err := Grammar6.Parse(text)
+		require.NoError(t, err, text)
+		if parsed, err := resolveQuery(text, mailSchema); assert.NoError(t, err, text) {
+			assert.Equal(t, earlier.Bind(mailSchema).String(), parsed.Bind(mailSchema).String(), text)
+			assert.Len(t, parsed.ListNotes(), 1, text)
+		}
 	}
 }

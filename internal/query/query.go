@@ -28,8 +28,8 @@ type Error struct {
 	// Position is the 1-based index, in Unicode code points, of the fault.
 	Position int
 	Message  string
-	// lacksOperator is true if an AND at Position would remove the fault.
-	lacksOperator bool
+	// LacksOperator is true if an AND at Position would remove the fault.
+	LacksOperator bool
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s at position %d", e.Message, e.Position) }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -16,7 +17,7 @@ import (
 )
 
 // An entry that fails becomes a withheld row. It counts as deleted only if its directory no longer lists it, and as a failure of the source only
-// if the error is about the process or the connection, or the root fails too.
+// if the error is about the process or the connection, or the root or all other files fail too.
 
 // errUnresolvable is the failure of a name that a directory lists and does not find, as on a share that is mounted with another charset.
 var errUnresolvable = errors.New("listed, but not found by its name")
@@ -54,7 +55,7 @@ func isAnyOf(err error, targets []error) bool {
 }
 
 // classifyEntryFailure returns the reason for which an entry below root that has failed with err is withheld, or else an error of the source.
-func classifyEntryFailure(root *os.Root, err error) (extract.Reason, error) {
+func (c *connector) classifyEntryFailure(root *os.Root, err error) (extract.Reason, error) {
 	switch {
 	case errors.As(err, new(*source.Error)):
 		return "", err
@@ -62,6 +63,8 @@ func classifyEntryFailure(root *os.Root, err error) (extract.Reason, error) {
 		return reasonDenied, nil
 	case isAnyOf(err, sourceFailures):
 		return "", newAccessError(err)
+	case isAnyOf(err, shareFailures):
+		return extract.Reason(describeCause(err)), cmp.Or(requireEntry(root), c.requireReadableFile(root))
 	default:
 		return extract.Reason(describeCause(err)), requireEntry(root)
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -115,4 +117,37 @@ func TestFileThatFailsInOneListingIsNotPassed(t *testing.T) {
 	hasRecovered.Store(true)
 	rows = append(rows, conformance.ReadRows(t, opened, source.PageRequest{Cursor: next})...)
 	assert.Equal(t, []string{"a.txt", "a.txt.bak"}, conformance.ListIDs(rows))
+}
+
+func TestFailureOfEveryFileRefusesThePage(t *testing.T) {
+	// With a passCount of 1, the listing succeeds and the reads fail.
+	for _, passCount := range []int64{0, 1} {
+		for _, failure := range []error{syscall.EIO, syscall.ESTALE} {
+			rootPath := writeFiles(t, t.TempDir(), map[string]string{"a.txt": "zebra", "d/m.txt": "zebra", "z.txt": "zebra"})
+			opened := newSubject(t, rootPath, "").OpenConnector(t).(*connector)
+			callCounts := map[string]*atomic.Int64{"a.txt": {}, "m.txt": {}, "z.txt": {}}
+			opened.lstat = func(root *os.Root, name string) (fs.FileInfo, error) {
+				if callCount := callCounts[path.Base(name)]; callCount != nil && callCount.Add(1) > passCount {
+					return nil, &fs.PathError{Op: "lstat", Path: name, Err: failure}
+				}
+				return root.Lstat(name)
+			}
+			conformance.RequireFailure(t, opened, conformance.NewRequest(t, opened, "zebra"), api.SourceUnreachable, failure.Error())
+		}
+	}
+}
+
+func TestDirectoryOfDamagedFilesDoesNotRefuseThePage(t *testing.T) {
+	contentByPath := map[string]string{"z/healthy.txt": "zebra"}
+	for index := range 2 * maxSampledEntryCount {
+		contentByPath["a/damaged"+strconv.Itoa(index)] = "zebra"
+	}
+	opened := newSubject(t, writeFiles(t, t.TempDir(), contentByPath), "").OpenConnector(t).(*connector)
+	opened.lstat = func(root *os.Root, name string) (fs.FileInfo, error) {
+		if strings.Contains(name, "damaged") {
+			return nil, &fs.PathError{Op: "lstat", Path: name, Err: syscall.EIO}
+		}
+		return root.Lstat(name)
+	}
+	assert.Contains(t, conformance.SearchIDs(t, opened, "zebra"), "z/healthy.txt")
 }

@@ -95,7 +95,7 @@ func (c *connector) classifyFileFailure(ctx context.Context, err error) (extract
 	if !errors.As(err, new(*fs.PathError)) {
 		return "", err
 	}
-	return accessRoot(ctx, c, func(root *os.Root) (extract.Reason, error) { return classifyEntryFailure(root, err) }, nil)
+	return accessRoot(ctx, c, func(root *os.Root) (extract.Reason, error) { return c.classifyEntryFailure(root, err) }, nil)
 }
 
 // newContentError returns the failure of a request for the original of a file that has failed with err.

@@ -178,7 +178,7 @@ func (w *walk) listSubdirectory(parent *os.Root, parentKey, name string) error {
 }
 
 func (w *walk) addRefusedObject(key string, failure error) error {
-	reason, err := classifyEntryFailure(w.root, failure)
+	reason, err := w.owner.classifyEntryFailure(w.root, failure)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package extract
 
 import (
 	"html"
+	"slices"
 	"strings"
 	"testing"
 
@@ -125,4 +126,12 @@ func TestSeparatesASuperscriptInTheRTFBodyOfAnOutlookItem(t *testing.T) {
 func TestRTFBodyWithOneReadingIsNotRepeated(t *testing.T) {
 	result := readContent(t, "a", buildItemWithRTFBody("see a link.", `{\rtf1 see {\b a} {\cs5 link}.}`))
 	assert.Equal(t, 1, strings.Count(result.Texts[0].Text, "link"))
+}
+
+func TestSearchesAnRTFBodyWithAMillionLines(t *testing.T) {
+	const maxFileBytes = 87 << 20 // The default of a node with peers.
+	content := buildItemWithRTFBody("", `{\rtf1 `+strings.Repeat(`a\par `, 1_000_000)+`kickback}`)
+	result, _ := readWithinMemory(t, File{Name: "a", Content: content}, maxFileBytes)
+	assert.Empty(t, result.UnsearchableParts)
+	assert.True(t, slices.ContainsFunc(result.Texts, func(text Text) bool { return strings.Contains(text.Text, "kickback") }))
 }

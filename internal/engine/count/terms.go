@@ -149,20 +149,20 @@ func (t *TermTally) add(other *TermTally, sign int64) {
 	}
 }
 
-// Describe returns the counts of terms, and with isFinal also those by source and by custodian.
-func (t *TermTally) Describe(terms, sourceNames []string, isFinal bool) (counts api.TermCounts) {
+// Describe returns the counts of terms, and with isFinal also those by source and by custodian. Each term has the hits at its element of firstIndexes.
+func (t *TermTally) Describe(terms []string, firstIndexes []int, sourceNames []string, isFinal bool) (counts api.TermCounts) {
 	total := TermTable{}
 	for _, table := range t.BySource {
 		total.add(table, 1)
 	}
 	for index, term := range terms {
-		counts.CountsByTerm = append(counts.CountsByTerm, total[index].describe(term))
+		counts.CountsByTerm = append(counts.CountsByTerm, total[firstIndexes[index]].describe(term))
 	}
 	if !isFinal {
 		return counts
 	}
-	counts.CountsByTermAndSource = listCells(t.BySource, terms, func(cell *api.TermCount, index int) { cell.Source = sourceNames[index] })
-	counts.CountsByTermAndCustodian = listCells(t.ByCustodian, terms, func(cell *api.TermCount, name string) { cell.Custodian = &name })
+	counts.CountsByTermAndSource = listCells(t.BySource, terms, firstIndexes, func(cell *api.TermCount, index int) { cell.Source = sourceNames[index] })
+	counts.CountsByTermAndCustodian = listCells(t.ByCustodian, terms, firstIndexes, func(cell *api.TermCount, name string) { cell.Custodian = &name })
 	counts.CountsByCustodian, counts.HasTooManyCustodians = map[string]int64{}, t.HasTooManyCustodians
 	for name, table := range t.ByCustodian {
 		counts.CountsByCustodian[name] = table[anyTerm].Count
@@ -171,7 +171,7 @@ func (t *TermTally) Describe(terms, sourceNames []string, isFinal bool) (counts 
 }
 
 // listCells returns the hits in tables, sorted by the index of the term and then by key.
-func listCells[Key cmp.Ordered](tables map[Key]TermTable, terms []string, setKey func(*api.TermCount, Key)) []api.TermCount {
+func listCells[Key cmp.Ordered](tables map[Key]TermTable, terms []string, firstIndexes []int, setKey func(*api.TermCount, Key)) []api.TermCount {
 	cellsByTerm := make([][]api.TermCount, len(terms))
 	for _, key := range slices.Sorted(maps.Keys(tables)) {
 		for index, hits := range tables[key] {
@@ -180,6 +180,15 @@ func listCells[Key cmp.Ordered](tables map[Key]TermTable, terms []string, setKey
 				setKey(&cell, key)
 				cellsByTerm[index] = append(cellsByTerm[index], cell)
 			}
+		}
+	}
+	for index, firstIndex := range firstIndexes {
+		if firstIndex == index {
+			continue
+		}
+		for _, cell := range cellsByTerm[firstIndex] {
+			cell.Term = terms[index]
+			cellsByTerm[index] = append(cellsByTerm[index], cell)
 		}
 	}
 	return slices.Concat(cellsByTerm...)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -34,6 +35,11 @@ var (
 	// literal, and of Notes. Their punctuation is a part of them too.
 	accountPattern = regexp.MustCompile(`^(?:[^\s@,;|]+(?:\|[^\s@,;|]+)*\|[^\s,;|]+|@[^\s@,;:]+:[^\s@,;]+|acct:[^\s@,;]+@[^\s@,;]+|` +
 		`[^\s@,;]+@(?:[^\s@,;/]+/[^\s@,;]+|\[[^\s@,;]+\])|[^@,;<>|/]*[^\s@,;<>|/](?:/[^\s@,;<>|/][^@,;<>|/]*)+@[^\s@,;<>|]+)$`)
+	// providerPattern accepts the start of an account whose bars separate no identifiers: a provider of Auth0, or a claim of SharePoint.
+	providerPattern = regexp.MustCompile(`^(?i:auth0|ad|adfs|waad|samlp|oidc|oauth2|email|sms|apple|facebook|github|linkedin|okta|twitter|windowslive|` +
+		`google-[^|]*|[ic]:0[^|]*)\|`)
+	// commentPattern captures an address and the display name in the parentheses after it.
+	commentPattern = regexp.MustCompile(`(@[^\s,;<>()]+) ?\((\p{Lu}[\pL\pM ,.'’-]*)\)`)
 	// nameSuffixPattern finds a department or a generation at the end of a name.
 	nameSuffixPattern = regexp.MustCompile(`\([^()]*\)$|, \d(?:nd|rd|th)$`)
 )
@@ -46,13 +52,10 @@ func splitIdentifiers(value string, isQuoted, isFolded bool) (identifiers []stri
 		return []string{name}, nil
 	}
 	if accountPattern.MatchString(value) && !isFolded && !strings.Contains(value, "*") {
-		// An address after a bar may also be the next item of a list.
-		if index := strings.LastIndexByte(value, '|'); index >= 0 && addressPattern.MatchString(value[index+1:]) {
-			return []string{value, value[index+1:]}, nil
-		}
-		return []string{value}, nil
+		return append([]string{value}, splitAccount(value)...), nil
 	}
-	// As in a query, a display name before an address is ignored.
+	// As in a query, a display name beside an address is ignored.
+	value = commentPattern.ReplaceAllStringFunc(value, removeComment)
 	value = mailboxPattern.ReplaceAllStringFunc(value, removeDisplayName)
 	for _, item := range strings.FieldsFunc(value, func(character rune) bool { return strings.ContainsRune(listSeparators, character) }) {
 		added, err := splitItem(strings.Trim(item, " ,，"+bullets), isQuoted, isFolded)
@@ -65,6 +68,29 @@ func splitIdentifiers(value string, isQuoted, isFolded bool) (identifiers []stri
 		return nil, errors.New("expected a letter or a digit in each value")
 	}
 	return identifiers, nil
+}
+
+// splitAccount returns the parts of account, a match of accountPattern, that may be the items of a list with bars.
+func splitAccount(account string) []string {
+	parts := strings.Split(account, "|")
+	switch last := parts[len(parts)-1]; {
+	case len(parts) == 1:
+		return nil
+	case !providerPattern.MatchString(account):
+		return slices.DeleteFunc(parts, func(part string) bool { return !strings.ContainsFunc(part, query.IsWordCharacter) })
+	case addressPattern.MatchString(last):
+		return []string{last}
+	default:
+		return nil
+	}
+}
+
+// removeComment returns a match of commentPattern without its display name. It returns the match itself if the name may be a list.
+func removeComment(mailbox string) string {
+	if groups := commentPattern.FindStringSubmatch(mailbox); mayBeOneName(groups[2]) {
+		return groups[1] + ";"
+	}
+	return mailbox
 }
 
 // removeDisplayName returns a match of mailboxPattern without its display name. It returns the match itself if the name may be a list.

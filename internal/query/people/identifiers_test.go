@@ -79,3 +79,23 @@ func TestAccountOfAnotherSystemStaysOneIdentifier(t *testing.T) {
 		}
 	}
 }
+
+func TestLoginsWithABarAndAnAddressWithANameGiveEachIdentifier(t *testing.T) {
+	for value, expected := range map[string][]string{
+		"dweiss|U0417":                            {"dweiss|U0417", "dweiss", "U0417"},
+		"dweiss|U0417|a@x.example":                {"dweiss|U0417|a@x.example", "dweiss", "U0417", "a@x.example"},
+		"samlp|north|a@x.example":                 {"samlp|north|a@x.example", "a@x.example"},
+		"dana@north.example (Dana)":               {"dana@north.example"},
+		"a@x.example (Weiss, Dana), b@y.example":  {"a@x.example", "b@y.example"},
+		"a@x.example(Dana van Berg); b@y.example": {"a@x.example", "b@y.example"},
+	} {
+		identifiers, err := parseIdentifiers("\n    - " + value)
+		if assert.NoError(t, err, value) {
+			assert.Equal(t, expected, identifiers, value)
+		}
+	}
+	for _, value := range []string{"a@x.example (U0417)", "a@x.example (Dana, dweiss)"} {
+		_, err := parseIdentifiers("\n    - " + value)
+		assert.ErrorContains(t, err, "no address", value)
+	}
+}

@@ -7,15 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestDuplicateTermKeepsItsUniqueCount(t *testing.T) {
-	knownbug.Run(t, "unique_count of a duplicate term is 0", func(t *testing.T) {
-		node := startMatterNode(t, startMatterSource(t), startMatterSource(t))
-		expected := node.mustCount(api.SearchRequest{Query: "NOT five", Terms: []string{"two", "three"}}).CountsByTerm[0]
-		require.Positive(t, expected.UniqueCount)
-		actual := node.mustCount(api.SearchRequest{Query: "NOT five", Terms: []string{"two", "three", "two"}}).CountsByTerm[0]
-		assert.Equal(t, expected, actual, "unique_count of a duplicate term is %d", actual.UniqueCount)
-	})
+	node := startMatterNode(t, startMatterSource(t), startMatterSource(t))
+	distinct := node.mustCount(api.SearchRequest{Query: "NOT five", Terms: []string{"two", "three"}})
+	expected := distinct.CountsByTerm[0]
+	require.Positive(t, expected.UniqueCount)
+	for _, duplicate := range []string{"two", "Two", `"two"`, "(two) "} {
+		actual := node.mustCount(api.SearchRequest{Query: "NOT five", Terms: []string{"two", "three", duplicate}})
+		repeated := expected
+		repeated.Term = duplicate
+		assert.Equal(t, []api.TermCount{expected, distinct.CountsByTerm[1], repeated}, actual.CountsByTerm)
+		assert.Len(t, actual.CountsByTermAndSource, len(distinct.CountsByTermAndSource)*3/2)
+	}
 }

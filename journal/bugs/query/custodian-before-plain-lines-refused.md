@@ -1,7 +1,8 @@
-# `custodian:dana` before two plain lines is refused
+# `custodian:dana` before two plain lines was refused
 
 - **Found by:** an independent test of the fixes of queries.
-- **How it shows:** The lines `custodian:dana`, `kickback` and `bribe` are refused as a pasted list. Release 0.7.0 joined them with AND.
-- **Cause:** A pasted column of custodians has the same form, so `mayBeSeparateTerms` cannot tell the two apart.
-- **Fix:** Open, with no attempt yet beyond [the narrower refusal](one-term-per-line-refused.md). An explicit `AND` after the first line is accepted.
-- **Test:** `TestCustodianBeforeTwoPlainLinesKeepsItsMeaning`, which is expected to fail.
+- **How it showed:** The lines `custodian:dana`, `kickback` and `bribe` were refused as a pasted list, and so was a passage of seven lines. Release 0.7.0 joined them with AND.
+- **Cause:** A pasted column of custodians has the same form, and only the number of lines counted.
+- **Fix:** A line of words in lower case after the field, or a mean of over four words to a line, gives a notice in place of the refusal.
+- **Cost:** The column `custodian:alice`, `bob`, `carol` has only that notice. Seven short lines, and `-draft` before two plain lines, stay refused, since a list is their likelier reading.
+- **Test:** `TestCustodianBeforeTwoPlainLinesKeepsItsMeaning`, `TestBrokenListIsRefusedAtItsFault`

@@ -19,8 +19,9 @@ const SOURCES = [
 /**
  * @param {Respond} respond
  * @param {Api.Row[]} shownRows
+ * @param {string} query
  */
-async function startCheck(respond, shownRows = []) {
+async function startCheck(respond, shownRows = [], query = "zebra") {
   /** @type {any} */
   const client = {
     fetchSession: async () => ({ auth_mode: "oidc", user_id: "dana" }),
@@ -35,7 +36,7 @@ async function startCheck(respond, shownRows = []) {
   const review = new Review(new FakeLogStore(), "dana", "zebra");
   review.recordRows(shownRows.map((row) => ({ ...review.ledger.identifyRow(row), row })));
   const session = new CheckSession(client, () => {});
-  session.followPager(/** @type {any} */ ({ visitId: 0 }), review, { query: "zebra" });
+  session.followPager(/** @type {any} */ ({ visitId: 0 }), review, { query });
   session.start();
   await waitUntilIdle();
   return { session, review };
@@ -64,6 +65,17 @@ test("a source without a whole second walk is unchecked, unless its results are 
     { source: "b", code: "invalid_response", detail: "response.max_results is 1000" },
   ];
   assert.deepEqual(await runSecondWalk(() => ({ stop_reason: "unavailable", unavailable_sources })), [0, ["a"]]);
+});
+
+test("a check restates a stored query that the server refuses as a pasted list", async () => {
+  /** @type {Respond} */
+  const respond = ({ query }) => {
+    const position = { "𝒶\tb\tc": 3, "𝒶\tAND b\tc": 9 }[query ?? ""];
+    if (position) return { code: "invalid_query", detail: "", position, lacks_operator: true };
+    return { rows: query === "𝒶\tAND b\tAND c" ? [HIDDEN_ROW] : [] };
+  };
+  const { session } = await startCheck(respond, [], "𝒶\tb\tc");
+  assert.deepEqual([session.countFoundRows(), session.check?.result?.uncheckedNames], [1, []]);
 });
 
 test("a check whose session has expired offers to sign in", async () => {

@@ -1,4 +1,5 @@
 import { getProblem, ProblemError } from "../client.js";
+import { sendRestated } from "../restated-query.js";
 import { isPermanentFailure, listSourceNames } from "../source-failures.js";
 import { getOwnerId } from "../storage-owner.js";
 import { CheckLog } from "./check-log.js";
@@ -178,13 +179,13 @@ export class Check {
    * @returns {Promise<CheckPosition>}
    */
   async #buildFirstPosition(signal) {
-    const { query } = this.#request;
     const readableNames = this.#sources.map(({ name }) => name);
     const selectedNames = this.#request.sources ?? readableNames;
     const sources = selectedNames.filter((name) => readableNames.includes(name));
     // The API reads an empty list of sources as all of them.
-    const explanation =
-      sources.length > 0 ? await this.#client.fetchExplanation({ query, sources }, signal) : undefined;
+    const fetchExplanation = (/** @type {string | undefined} */ query) =>
+      this.#client.fetchExplanation({ query, sources }, signal);
+    const explanation = sources.length > 0 ? await sendRestated(this.#request.query, fetchExplanation) : undefined;
     const statuses = new Map(explanation?.sources.map((entry) => [entry.source, entry.searched || entry.status]));
     const searchedNames = selectedNames.filter((name) => statuses.get(name) === true);
     const needsSecondWalk = (/** @type {Api.SourceInfo} */ { name, type }) =>
@@ -218,7 +219,12 @@ export class Check {
     const sources = this.#listWalkSources(position);
     if (sources.length === 0) return undefined;
     const sendRequest = (/** @type {Api.SearchRequest} */ request) =>
-      this.#client.fetchPage({ page_size: PAGE_SIZE, ...request, allow_incomplete: true }, signal).catch(getProblem);
+      sendRestated(request.query, (query) =>
+        this.#client.fetchPage(
+          { page_size: PAGE_SIZE, ...request, ...(query && { query }), allow_incomplete: true },
+          signal,
+        ),
+      ).catch(getProblem);
     /** @type {Api.SearchRequest} */
     const start = {
       query: this.#request.query,

@@ -19,14 +19,11 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
 - OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later, and a stored time order ignores Gmail's hidden folders.
 - On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails.
-- A share that gives EIO for every file while its root can be listed is passed as withheld rows, where 62fbb870 refused the page. The export is incomplete, and a catch-up adds the matches.
-- An RTF body of 6 MB with a million lines is listed as too large, which 62fbb870 read.
 - By reading: ServiceNow's probe of the scope accepts a readable column whose condition the server ignores for lack of `query_match`.
 
 ### Queries
 - `person:` with a display name scans a MySQL table, and a PostgreSQL table without the indexes that `check` prints.
-- The people file keeps `dweiss|U0417` as one identifier, since it has the form of an Auth0 account, so it matches neither part. It refuses `dana@north.example (Dana)`.
-- Seven or more plain lines are refused as a list. A ledger of the web page or the Go client gets that refusal for a query that an earlier release accepted.
+- Seven or more short lines, and `-draft` before two plain lines, are refused as a list in a new search, although 62fbb870 joined them with AND.
 - `-a@x` with an address on the next line is read as a list, with no notice.
 - Under a gateway entry of 62fbb870, an alias misses display names until the entry is printed again.
 

@@ -7,7 +7,6 @@
 Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
 
 ### Paging
-- **A gateway [passes the rows of a refused partition](bugs/gateway/refused-partition-in-a-large-time-order.md) in a time order with a catalog.**
 - A time order with a catalog over 140 to 260 gateway sources without `null_keys` is refused on its first page, although 62fbb870 read it to the end. A token of that release that had overflowed with 600 such sources stays refused.
 - A row that is inserted where a walk turns around came twice without `may_repeat`, six times. Not traced.
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.

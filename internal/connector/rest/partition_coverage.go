@@ -52,10 +52,11 @@ func (p *partitionedConnector) checkCoverage(request source.PageRequest, stored 
 	return digest, nil
 }
 
-// checkRangeCoverage fails if a range has other withheld partitions than the first range of its walk. Such a walk has no cursor,
-// so its source.StreamFormat identifies them. It omits the partitions without a row, such as guests, which change daily.
+// checkRangeCoverage fails if a range has other withheld partitions than the first reply of its walk. A range has no cursor,
+// so the source.StreamFormat identifies them. It omits the partitions without a row, such as guests, which change daily.
 func (p *partitionedConnector) checkRangeCoverage(request source.PageRequest, streams []*partitionStream) error {
-	if request.Order == source.OrderSource || !slices.ContainsFunc(listPredicates(request.Filter), isRangeBound) {
+	isRange := slices.ContainsFunc(listPredicates(request.Filter), isRangeBound)
+	if request.Order == source.OrderSource || !isRange && request.StreamFormat != 0 {
 		return request.ReportStreamFormat(request.StreamFormat)
 	}
 	var digest uint64

@@ -39,7 +39,7 @@ func newPartitionedConnector(base *connector) *partitionedConnector {
 	p.capabilities.ConjunctionsOnly = false
 	p.capabilities.OrdersTiesByID = false
 	p.capabilities.ReportsStreamFormat = true
-	p.capabilities.MayOmitStreamFormat = true // Only the replies to ranges have a format.
+	p.capabilities.MayOmitStreamFormat = true // Only a time order has a format, and only its ranges compare it.
 	// The row for an unserved partition has no time.
 	if base.getNullKeys() == source.NullKeysNone && base.Preset != "" {
 		p.capabilities.NullKeys = source.NullKeysByConnector

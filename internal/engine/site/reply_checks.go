@@ -45,7 +45,7 @@ func (c *streamChecker) checkFrame(f *Frame, asked *Stream) error {
 	if f.Batch == nil {
 		return nil
 	}
-	if f.StreamFormat>>source.StreamFormatWidth != 0 || len(f.Batch.Rows) > 0 {
+	if f.StreamFormat>>(2*source.StreamFormatWidth) != 0 || len(f.Batch.Rows) > 0 {
 		return errors.New("a batch has an invalid stream format, or rows that do not match")
 	}
 	if !hasValidIndexes(f.Batch, f.Checkpoints) {

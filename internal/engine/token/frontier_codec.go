@@ -9,6 +9,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/bounds"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const (
@@ -133,10 +134,21 @@ func (c *stateCodec) codeFrontierFormats(state *merge.State) {
 		}
 		current := &state.Sources[index]
 		format := current.StreamFormat
-		if !current.HasRemainingRows() {
+		own, relayed := format.SplitParts()
+		// The pinned entry stands for the gateway's own part, as it does for the sources with OmitsStreamFormat.
+		isRelayed := source.GatewayHashes(c.plan.Sources[index].GatewaySettings).GetHash(source.GatewayFormatKey) != ""
+		switch {
+		case !current.HasRemainingRows():
 			format = 0
+		case isRelayed:
+			format = relayed
+		case c.level.omitsStreamFormats: // Only one part is reserved.
+			format = own
 		}
-		if c.codeStreamFormat(&format); c.Reader != nil {
+		if c.codeStreamFormat(&format); isRelayed {
+			format = source.JoinStreamFormat(0, format)
+		}
+		if c.Reader != nil {
 			current.StreamFormat = format
 		}
 	}

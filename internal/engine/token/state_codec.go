@@ -210,8 +210,17 @@ func (c *stateCodec) codeStreamFormat(format *source.StreamFormat) {
 		return
 	}
 	if c.CodeFlag(*format != c.previousFormat) {
-		c.previousFormat = *format
-		bitstream.CodeBits(c.Codec, &c.previousFormat, source.StreamFormatWidth)
+		own, relayed := format.SplitParts()
+		first := own
+		if relayed != 0 { // Zero announces both parts, so that a format without a relayed part takes no further bit.
+			first = 0
+		}
+		if bitstream.CodeBits(c.Codec, &first, source.StreamFormatWidth); first == 0 {
+			bitstream.CodeBits(c.Codec, &own, source.StreamFormatWidth)
+			bitstream.CodeBits(c.Codec, &relayed, source.StreamFormatWidth)
+			first = source.JoinStreamFormat(own, relayed)
+		}
+		c.previousFormat = first
 	}
 	*format = c.previousFormat
 }

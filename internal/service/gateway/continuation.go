@@ -22,7 +22,7 @@ func (s *siteStream) openContinuation(
 	planned, exists := s.asked.Method, true
 	var isWrapped bool
 	s.wrapping, s.start.Continuation, isWrapped = s.start.Continuation.Unwrap()
-	switch pinned := s.asked.StreamFormat; {
+	switch pinned := s.format; {
 	case !isWrapped && s.start.Continuation.GetKind() == iterator.KindGatewayCursor:
 		if method, err = s.convertEarlierCursor(ctx, connector, defineStream); err != nil {
 			return method, err
@@ -51,7 +51,7 @@ func (s *siteStream) openContinuation(
 // hasEarlierKeys returns iterator.Wrapping.HasEarlierKeys for the stream with method.
 func (s *siteStream) hasEarlierKeys(method iterator.Method) bool {
 	isTimeKeyset := method.Class == iterator.ClassKeyset && method.Order != source.OrderSource
-	return s.asked.KeyRules.HasCurrentTieOrder() && (s.wrapping.HasEarlierKeys || isTimeKeyset && s.asked.StreamFormat&earlierKeysFlag != 0)
+	return s.asked.KeyRules.HasCurrentTieOrder() && (s.wrapping.HasEarlierKeys || isTimeKeyset && s.format&earlierKeysFlag != 0)
 }
 
 // selectMethod returns the planned method if the source has it, and otherwise its best.
@@ -68,7 +68,7 @@ func (s *siteStream) selectMethod(connector source.Connector) iterator.Method {
 func (s *siteStream) findStoredMethod(connector source.Connector, class iterator.Class) (iterator.Method, bool) {
 	planned := s.asked.Method
 	method, exists := findMethod(connector, planned, class)
-	isFormatPinned := s.asked.StreamFormat != 0 || s.asked.NeedsAcceptedFormats
+	isFormatPinned := s.format != 0 || s.asked.NeedsAcceptedFormats
 	if exists || !isFormatPinned || planned.Order != source.OrderSource {
 		return method, exists
 	}

@@ -49,6 +49,7 @@ func applyOverlays(connector source.Connector, name string, overlays []site.Over
 // define sets the definition and the start of s. The source gets the requests that the node would send it.
 func (s *siteStream) define(ctx context.Context) error {
 	target := s.upstream
+	s.format, _ = s.asked.StreamFormat.SplitParts()
 	limits := plan.ContentLimits{MaxFileBytes: s.asked.MaxFileBytes, MaxTextBytes: s.asked.MaxTextBytes}
 	if failure := cmp.Or(limits.CheckFileLimit(target.capabilities.FileLimit), s.checkCapabilities()); failure != nil {
 		return failure
@@ -79,7 +80,7 @@ func (s *siteStream) define(ctx context.Context) error {
 			definition.KeyRules = source.KeyRulesFormat3
 		}
 		if definition.Capabilities.ReportsStreamFormat {
-			definition.FormatPin = &stream.FormatPin{}
+			definition.FormatPin = s.newFormatPin()
 		}
 		return definition
 	}

@@ -16,7 +16,7 @@ func (s *siteStream) convertEarlierCursor(
 	ctx context.Context, connector source.Connector, defineStream func(iterator.Method, bool) *stream.Definition,
 ) (iterator.Method, error) {
 	converted, err := legacy.ConvertGatewayPosition(s.start.Continuation, &legacy.Upstream{
-		Connector: connector, Planned: s.asked.Method, StreamFormat: s.asked.StreamFormat, Define: defineStream,
+		Connector: connector, Planned: s.asked.Method, StreamFormat: s.format, Define: defineStream,
 		DefineStored: func(method iterator.Method, isGuarded bool) *stream.Definition {
 			definition, inner := defineStream(method, isGuarded), s.upstream.connector
 			definition.Pushed = overlay.TranslateFilter(definition.Pushed, connector, inner)

@@ -114,7 +114,7 @@ func (g *Gateway) newSiteReply(request *site.Request, current *generation) *site
 	for index := range reply.streams {
 		asked := &request.Streams[index]
 		reply.streams[index] = siteStream{
-			reply: reply, index: index, asked: asked, upstream: current.upstreamByName[asked.SourceName], format: asked.StreamFormat,
+			reply: reply, index: index, asked: asked, upstream: current.upstreamByName[asked.SourceName],
 		}
 	}
 	return reply

@@ -43,7 +43,7 @@ type siteStream struct {
 	isWrapped  bool
 	// startsAtEnd is true if the cursor of an earlier release follows the last row.
 	startsAtEnd bool
-	// format is that of the request, or else of the first batch.
+	// format is that of the request, or else of the first batch, without the relayed part.
 	format          source.StreamFormat
 	isFormatChecked bool
 	// adaptations describes what the source and the overlays make of the pinned fields, if the format covers that.
@@ -199,7 +199,7 @@ func (s *siteStream) hasReachedLimit() bool {
 func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	defer s.Release(batch.ByteCount)
 	frame := s.reply.request.NewBatchFrame(s.index, batch)
-	frame.StreamFormat, frame.Batch.ByteCount = s.format, 0
+	frame.StreamFormat, frame.Batch.ByteCount = s.getReplyFormat(), 0
 	if s.asked.NeedsAcceptedFormats && s.isFormatChecked {
 		frame.AcceptedFormats = s.listAcceptedFormats()
 	}

@@ -21,7 +21,7 @@ const (
 	classMask source.StreamFormat = 3
 	// earlierKeysFlag is iterator.Wrapping.HasEarlierKeys in a keyset. Only earlier releases set it, also with other classes.
 	earlierKeysFlag source.StreamFormat = 4
-	// innerFormatFlag is set if the hash covers a format that the source has reported.
+	// innerFormatFlag is set if the hash covers a format that the source has reported. Only earlier releases set it for one that is relayed.
 	innerFormatFlag source.StreamFormat = 8
 )
 
@@ -99,7 +99,7 @@ func (s *siteStream) listStreamFormats(pinned, inner source.StreamFormat) (forma
 		plan.GetPositionFormat(&s.upstream.capabilities, method), method.CursorType, orderName, s.hashSettings(method.Ordering))
 	description = append(description, s.adaptations...)
 	// The source may be a gateway that has been upgraded since the stream began.
-	if inner != 0 && (pinned == 0 || pinned&innerFormatFlag != 0) {
+	if inner != 0 && (pinned == 0 && !s.upstream.capabilities.MayOmitStreamFormat || pinned&innerFormatFlag != 0) {
 		format |= innerFormatFlag
 		description = fmt.Appendf(description, " %d", inner)
 	}
@@ -112,11 +112,34 @@ func (s *siteStream) listStreamFormats(pinned, inner source.StreamFormat) (forma
 	return append(formats, format|hashDescription(description)) // A stream that began without a scope keeps its format.
 }
 
+// newFormatPin returns the pin for the replies of the source, which holds the relayed part of the request's format.
+func (s *siteStream) newFormatPin() *stream.FormatPin {
+	pin := &stream.FormatPin{}
+	if _, relayed := s.asked.StreamFormat.SplitParts(); s.upstream.capabilities.MayOmitStreamFormat {
+		pin.Store(relayed)
+	} else if s.upstream.isGateway() {
+		pin.Store(source.JoinStreamFormat(0, relayed))
+	}
+	return pin
+}
+
+// getReplyFormat returns site.Frame.StreamFormat.
+func (s *siteStream) getReplyFormat() source.StreamFormat {
+	if s.definition == nil || s.definition.FormatPin == nil {
+		return s.format
+	}
+	inner, relayed := s.definition.FormatPin.Load().SplitParts()
+	if s.upstream.capabilities.MayOmitStreamFormat {
+		relayed = inner
+	}
+	return source.JoinStreamFormat(s.format, relayed)
+}
+
 // listInnerFormats returns the format that the source has reported, which may be zero, and the others that it accepts.
 func (s *siteStream) listInnerFormats() []source.StreamFormat {
 	formats := []source.StreamFormat{0}
 	if s.definition.FormatPin != nil {
-		formats[0] = s.definition.FormatPin.Load()
+		formats[0], _ = s.definition.FormatPin.Load().SplitParts()
 	}
 	if relayed, isRelayed := s.reader.(*site.Reader); isRelayed {
 		formats = append(formats, relayed.ListAcceptedFormats()...)
@@ -127,7 +150,7 @@ func (s *siteStream) listInnerFormats() []source.StreamFormat {
 // listAcceptedFormats returns site.Frame.AcceptedFormats.
 func (s *siteStream) listAcceptedFormats() (formats []source.StreamFormat) {
 	innerFormats := s.listInnerFormats()
-	if s.upstream.capabilities.MayOmitStreamFormat { // The stream may have begun with a reply that had no format.
+	if s.upstream.capabilities.MayOmitStreamFormat { // Only an earlier release has hashed its format.
 		innerFormats = append(innerFormats, 0)
 	}
 	for _, inner := range innerFormats {

@@ -157,3 +157,22 @@ Each table gives the cases that a release made slower than the one before it. La
 | Gitea | Up to two more requests if a reply has no issue, and two if it has no pull request. |
 | Mail and texts of up to 1 MiB that have escapes | The row holds a decoded copy, for a mail in `attachment_text`. That takes more time and memory, and an archive is `too large` sooner. |
 | PDFs | The searched text of generated documents is about 27% longer. A phrase can match across a short first or last line of a page. |
+
+## 521ee719 against 62fbb870
+
+The same method, with 6 s of measurement and four series of workloads at a time. `thousand-sources` had the federation of seed 903. No page was unserved or wrong. The first run of 62fbb870 waited 2 s for the host, and the others under 0.5 s.
+
+| Workload (walks) | p99 of 62fbb870, ms | p99 of 521ee719, ms | Median requests a page | Median CPU a page, ms |
+| --- | --- | --- | --- | --- |
+| `pushed` | 309; 304; 303 | 303; 304; 304 | 5.0 to 5.0 | 1.7 to 1.6 |
+| `first-page` (500) | 330; 321; 325 | 325; 324; 323 | 60 to 60 | 14.4 to 14.2 |
+| `newest` (600) | 632; 306; 308 | 307; 308; 306 | 38.9 to 38.9 | 10.5 to 10.9 |
+| `bookmarks`, the interleave | 310; 307; 309 | 307; 308; 309 | 33.9 to 33.9 | 9.8 to 9.6 |
+| `scan-1000` (12) | 630; 317; 318 | 322; 321; 317 | 37.8 to 37.9 | 69 to 63 |
+| `scan-100-opaque` (4) | 623; 533; 555 | 626; 534; 566 | 560 to 563 | 183 to 180 |
+| `uneven`, the interleave | 520; 1,010; 339 | 520; 1,011; 342 | 11.7 to 11.7 | 4.1 to 4.3 |
+| `sites`, the interleave | 684; 453; 340 | 688; 449; 337 | 13.7 to 13.4 | 12.1 to 12.6 |
+| `thousand-sources` (50), the interleave | 998; 780; 971 | 1,404; 1,387; 849 | 38 to 52 | 46 to 54 |
+
+`three-exports` delivered 322,000 to 337,000 rows/s with 62fbb870, and 329,000 to 351,000 with 521ee719. So the fixes cost nothing measurable here, except perhaps on `thousand-sources`. Its first pages and the 1,000 source processes
+fill the 8 cores, so that row was not isolated from the machine. The costs on real servers are in the file of each bug.

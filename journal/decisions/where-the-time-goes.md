@@ -246,6 +246,16 @@ Each case ran once.
 So the p99 of the interleave holds at full size within 1.5 times the limit in two runs of three, and goodput no longer collapses. What stands in the way is the hosts' stalls, the second site request of time orders, and that one costly source bounds the
 whole federation at about 1,500 pages/s, since the interleave's window puts one page in six on it.
 
+## The questions for the fourth table
+
+A relay on a TUN device now gives one machine real TCP ([slow start](slow-start.md)), and 10 nodes at the full rate of pages reproduce the p99 of the uneven sources there. It has one kernel, one relay and 32 cores, so these questions remain for real machines:
+
+1. With 200 nodes, whose connections are 20 times as idle and whose reads pass through owners, do the uneven direct sources reach a p99 of twice the floor? What does that cost at the sources?
+2. Do 1,000 sources at 20 sites reach 1.3 times the floor in both orders, also at 0.3% loss?
+3. Where is the limit of the site with the costly source, now? Is any page refused at twice the main load while a third of the nodes is killed, and what breaks beyond that?
+
+The smallest fleet that answers them is that of the earlier tables, since the answers depend on the rate of each node and of each site: 76 machines with 312 cores, for about half an hour.
+
 ## One machine
 
 With `4158fb43`, the links of `full-size.yaml` run inside the gateways, which have two cores each, and nodes restart 20 at a time. Each build ran once on an idle host with 32 cores.

@@ -13,8 +13,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - The reserve for a source that a gateway scans is a constant that a test compares with the codec. It is not derived from it.
 
 ### Connectors
-- **REST offset paging with `empty_page` ends early if the API hides a whole reply of rows** (87 rows lost behind 120 hidden ones), also on 62fbb870. The source is listed as unverified.
-- **Range paging with `empty_page` still calls `confirmShortPageEnd`,** in which a deletion and an insertion lost the last row of an offset list. That race was not tested for ranges.
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
 - OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later, and a stored time order ignores Gmail's hidden folders.
 - On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails.

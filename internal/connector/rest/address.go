@@ -31,6 +31,9 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 	if httpsource.HasCode(err, api.SourceInvalidResponse) && c.isBeyondTotal(ctx, sent) {
 		return &batch{}, nil
 	}
+	if err == nil && c.Paging.Type == pagingOffset {
+		err = c.confirmShortPageEnd(ctx, read)
+	}
 	if err == nil {
 		err = c.checkGiteaUnits(ctx, request, read, counts)
 	}
@@ -43,7 +46,13 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 	if err != nil {
 		return nil, err
 	}
-	return read.buildBatch(strconv.FormatInt(read.endOffset/rowsPerAddress, 10)), nil
+	// An address advances by the rows of its reply. The engine drops those that come again after hidden ones, by their keys.
+	hiddenCount := read.sent.offset - sent.offset
+	if hiddenCount > 0 && !c.isSortable() && c.OrderedBy == "" {
+		return nil, newInvalidReplyError("rows follow an empty reply, so the API hides rows after it applies the limit; " +
+			"set paging.type to keyset, cursor or link, or declare orders")
+	}
+	return read.buildBatch(strconv.FormatInt((read.endOffset-hiddenCount)/rowsPerAddress, 10)), nil
 }
 
 // readContinuousPage returns the page of sent that passes checkContinuity. Rows that arrive between a page and the probe after it
@@ -51,9 +60,12 @@ func (c *connector) readByAddress(ctx context.Context, request source.PageReques
 func (c *connector) readContinuousPage(ctx context.Context, sent call) (*page, error) {
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; attemptCount++ {
-		read, err := c.readPage(ctx, sent)
+		read, err := c.readPastHiddenRows(ctx, sent)
 		if err != nil {
 			return nil, err
+		}
+		if len(read.items) > sent.limit {
+			read.items, read.endOffset, read.isLast, read.isFull = read.items[:sent.limit], read.sent.offset+int64(sent.limit), false, true
 		}
 		if err := c.checkContinuity(ctx, read); attemptCount == maxAttemptCount || !httpsource.HasCode(err, api.SourceInvalidResponse) {
 			return read, err
@@ -128,7 +140,7 @@ func (c *connector) checkContinuity(ctx context.Context, read *page) error {
 func (c *connector) probeFollowingPage(ctx context.Context, read *page) (hasMore bool, err error) {
 	sent := read.sent
 	sent.offset += int64(sent.limit)
-	following, err := c.readPage(ctx, sent)
+	following, err := c.readPastHiddenRows(ctx, sent)
 	if err != nil || len(following.items) == 0 || slices.Equal(c.listIDs(following), c.listIDs(read)) {
 		return false, err
 	}

@@ -18,7 +18,7 @@ const maxEmptyPageCount = 10_000
 
 // readNonEmptyPage returns the first page from sent on that has rows or ends the stream.
 func (c *connector) readNonEmptyPage(ctx context.Context, sent call) (*page, error) {
-	read, err := c.readPage(ctx, sent)
+	read, err := c.readPastHiddenRows(ctx, sent)
 	if err != nil || len(read.items) > 0 || read.isLast {
 		return read, err
 	}
@@ -35,7 +35,7 @@ func (c *connector) readFollowingPage(ctx context.Context, previous *page) (*pag
 		if err != nil {
 			return nil, err
 		}
-		previous, err = c.readPage(ctx, sent)
+		previous, err = c.readPastHiddenRows(ctx, sent)
 		if err != nil {
 			return nil, err
 		}

@@ -66,27 +66,6 @@ func (c *connector) findTimeOrder(order source.Order) source.Order {
 	return ""
 }
 
-// confirmShortPageEnd sets read.isLast if read is short, only an empty page can show the end, and the next page is empty. The engine
-// accepts such an end only if no row arrives during several requests, so it would follow a live list without end. A page with the length
-// of a usual limit is not tested, since an API that lowers every limit would send each page twice.
-func (c *connector) confirmShortPageEnd(ctx context.Context, read *page) error {
-	isUsualLimit := len(read.items) >= minSmallResultCap && len(read.items)%smallResultCapStep == 0
-	if c.Paging.End != endEmptyPage || read.isFull || read.isLast || read.hasEndFlag || isUsualLimit || c.Response.MaxResults.isReached(read.endOffset) {
-		return nil
-	}
-	sent, err := c.buildFollowingCall(read) // A small limit could select only rows that the API hides.
-	if err != nil {
-		return err
-	}
-	following, err := c.readPage(ctx, sent)
-	if err != nil || !following.isLast || len(following.items) > 0 {
-		return ignoreRejection(err)
-	}
-	repeated, err := c.readPage(ctx, read.sent) // A deletion may have moved a row to before the empty page.
-	read.isLast = err == nil && c.hasSameEnd(read, repeated)
-	return err
-}
-
 // checkLastPage fails if a hidden result cap has ended the list of request with last, which was read by an offset or a page number.
 func (c *connector) checkLastPage(ctx context.Context, request source.PageRequest, last *page) error {
 	if !c.mayBeResultCap(last.endOffset) {

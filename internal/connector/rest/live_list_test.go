@@ -14,7 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/token"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // retentionAPI lists the ids from newestID down to oldestID, with an exact total. Each request adds a row and deletes the oldest.
@@ -156,7 +155,8 @@ response: {rows: rows, max_results: none}
 }
 
 func TestOffsetListThatEndsWithAnEmptyReplyEndsDespiteArrivals(t *testing.T) {
-	knownbug.Run(t, "is not less than", func(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
 		mock := &sortedAPI{rows: listSortedRows(0, 50, 1)}
 		expectedIDs, requestCount := mock.listIDs(), 0
 		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
@@ -166,7 +166,7 @@ func TestOffsetListThatEndsWithAnEmptyReplyEndsDespiteArrivals(t *testing.T) {
 			return mock.serve(writer, request)
 		})
 		entry := strings.Replace(sortedEntry{style: "offset", settings: "null_keys: none"}.format(), "has_more: more, ", "", 1)
-		newPageReader(api.OrderOldest, 20).requireAllRows(t, newEngine(t, token.GenerateKey(), sourceEntry{server.url, entry}), expectedIDs)
+		newPageReader(api.OrderOldest, 20).requireAllRows(t, openEngine(openConnector(t, server.url, entry)), expectedIDs)
 		server.applyChange(func() { assert.Less(t, requestCount, 40) })
 	})
 }

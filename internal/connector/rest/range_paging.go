@@ -31,15 +31,22 @@ func (c *connector) readRange(ctx context.Context, request source.PageRequest) (
 			return nil, newForeignCursorError()
 		}
 	}
-	read, err := c.readPage(ctx, sent)
-	if err == nil && len(read.items) <= request.Limit {
+	read, err := c.readPastHiddenRows(ctx, sent)
+	if err != nil {
+		return nil, err
+	}
+	var hiddenCount int64
+	if c.capabilities.RangeCursors.CursorType == source.CursorOffset { // See readByAddress.
+		hiddenCount = read.sent.offset - sent.offset
+	}
+	if len(read.items) <= request.Limit {
 		err = c.confirmShortPageEnd(ctx, read)
 	}
 	switch {
 	case err != nil:
 	case len(read.items) > request.Limit:
 		read.items, read.isLast = read.items[:request.Limit], false
-		return read.buildBatch(strconv.FormatInt(read.sent.offset+int64(request.Limit), 10)), nil
+		return read.buildBatch(strconv.FormatInt(read.sent.offset+int64(request.Limit)-hiddenCount, 10)), nil
 	case !read.isLast:
 		sent, err = c.buildFollowingCall(read)
 	case len(read.items) == 0 && sent.offset == 0 && c.Paging.MayDenyRanges:
@@ -50,5 +57,5 @@ func (c *connector) readRange(ctx context.Context, request source.PageRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return read.buildBatch(strconv.FormatInt(sent.offset, 10)), nil
+	return read.buildBatch(strconv.FormatInt(sent.offset-hiddenCount, 10)), nil
 }

@@ -24,11 +24,14 @@ type call struct {
 	offset int64
 	values bindings
 	memory source.MemoryAccount
+	// isUnverified is that of the source.PageRequest, or nil.
+	isUnverified *bool
 }
 
 // newCall returns the call for the start of the stream of request.
 func (c *connector) newCall(request source.PageRequest) call {
 	sent := call{predicates: listPredicates(request.Filter), limit: request.Limit, values: c.bindVariables(), memory: request.Memory}
+	sent.isUnverified = request.IsUnverified
 	if c.capabilities.FixedPageSize || !c.usesPlaceholder(placeholderLimit) {
 		sent.limit = c.maxPageSize
 	}

@@ -7,5 +7,8 @@
 - **Cost:** A short reply before the end, whose length is no usual limit (a multiple of 5 from 10 on), makes the API send the next reply twice.
 - **Test:** `TestListThatEndsWithAnEmptyReplyEndsDespiteArrivals`, `TestOffsetListThatEndsWithAnEmptyReplyEndsDespiteArrivals`.
 
-`paging.type: offset` still has this fault, as in earlier releases.
-The fix was undone there. An independent test lost a last row there: a deletion emptied the next page, and an insertion at the front restored the repeated one. Offset paging again leaves the end to the engine, so its walk follows a live list. `TestDeletionAndInsertionAroundAnEmptyReplyEndNoOffsetList` shows the loss.
+`paging.type: offset` had the same fault in earlier releases, and has the same fix.
+
+The first form of the fix lost a last row, in offset lists and in ranges: a deletion emptied the next page, and an insertion restored the end of the repeated one. The repeated reply must now hold all the same rows.
+It must also start the list, or be longer than before, or a reply from one row later must end with the same row. `TestDeletionAndInsertionAroundAnEmptyReplyEndNoOffsetList` and
+`TestDeletionAndInsertionAroundAnEmptyReplyEndNoRange` cover that.

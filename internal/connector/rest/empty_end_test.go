@@ -1,0 +1,109 @@
+package rest
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/token"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
+)
+
+// formatEmptyPageEntry returns the entry of a sortedAPI whose lists end with an empty reply.
+func formatEmptyPageEntry(style string, ordersTiesByID bool) string {
+	entry := sortedEntry{style: style, ordersTiesByID: ordersTiesByID, settings: "null_keys: none"}
+	return strings.Replace(entry.format(), "has_more: more, ", "", 1)
+}
+
+// startHidingAPI serves 90 rows. After it has applied the limit, it drops the hiddenCount rows from hiddenIndex on.
+func startHidingAPI(t *testing.T, hiddenIndex, hiddenCount int) (address string, visibleIDs []string) {
+	mock := &sortedAPI{rows: listSortedRows(0, 90, 1)}
+	visibleIDs = slices.Delete(mock.listIDs(), hiddenIndex, hiddenIndex+hiddenCount)
+	return startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		rows := mock.serve(writer, request).(object)["rows"].([]object)
+		return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return !slices.Contains(visibleIDs, fmt.Sprint(row["id"])) })}
+	}).url, visibleIDs
+}
+
+func TestRunOfHiddenRowsEndsNoList(t *testing.T) {
+	t.Parallel()
+	for _, style := range []string{"offset", "page", "keyset", "time"} {
+		for _, run := range [][2]int{{0, 20}, {0, 30}, {7, 8}, {15, 25}, {20, 20}, {40, 35}} {
+			t.Run(fmt.Sprintf("%s, %d hidden from %d", style, run[1], run[0]), func(t *testing.T) {
+				address, visibleIDs := startHidingAPI(t, run[0], run[1])
+				for _, ordersTiesByID := range bothTieDeclarations {
+					node := newEngine(t, token.GenerateKey(), sourceEntry{address, formatEmptyPageEntry(style, ordersTiesByID)})
+					for _, order := range engineOrders {
+						for _, pageSize := range []int{5, 50} {
+							reader := newPageReader(order, pageSize)
+							reader.readToEnd(t, node)
+							reader.requireNoSilentFault(t, visibleIDs)
+							if !ordersTiesByID && (style == "keyset" || style == "time") { // No position of these is an offset.
+								require.NoError(t, reader.err)
+							}
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRunOfHiddenRowsInAnUnorderedOffsetListIsRefused(t *testing.T) {
+	t.Parallel()
+	forEachRoute(t, func(t *testing.T, openEngine engineOpener) {
+		for _, hiddenIndex := range []int{0, 15, 40} {
+			address, _ := startHidingAPI(t, hiddenIndex, 35)
+			reader := newPageReader(api.OrderInterleave, 5)
+			reader.readToEnd(t, openEngine(openConnector(t, address, unsortedOffsetEntry)))
+			require.ErrorContains(t, reader.err, "hides rows after it applies the limit")
+		}
+	})
+}
+
+func TestRunOfTwoWholeRepliesOfHiddenRowsEndsNoList(t *testing.T) {
+	knownbug.Run(t, "skipped rows", func(t *testing.T) {
+		address, visibleIDs := startHidingAPI(t, 20, 40)
+		reader := newPageReader(api.OrderInterleave, 50)
+		reader.readToEnd(t, newEngine(t, token.GenerateKey(), sourceEntry{address, formatEmptyPageEntry("keyset", false)}))
+		reader.requireNoSilentFault(t, visibleIDs)
+	})
+}
+
+const unsortedOffsetEntry = `max_page_size: 20
+request: {credentials_check: none, query: {limit: "{limit}", offset: "{offset}", sort: id}}
+paging: {type: offset, end: empty_page}
+response: {rows: rows, max_results: none}
+` + titleEntry
+
+func TestDeletionAndInsertionAroundAnEmptyReplyEndNoRange(t *testing.T) {
+	t.Parallel()
+	for _, rowCount := range []int{8, 14, 20} {
+		for deletionRequest := 1; deletionRequest <= 12; deletionRequest++ {
+			for gap := 1; gap <= 3; gap++ {
+				mock, requestCount := &sortedAPI{rows: listSortedRows(0, rowCount, 1)}, 0
+				expectedIDs, deletedRow, listedIDs := mock.listIDs(), sortedRow{}, []object(nil)
+				server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+					if requestCount++; requestCount == deletionRequest && len(listedIDs) > 1 {
+						index := slices.IndexFunc(mock.rows, func(row sortedRow) bool { return row.id == listedIDs[1]["id"] })
+						deletedRow = mock.rows[index]
+						mock.rows = slices.Delete(mock.rows, index, index+1)
+					} else if requestCount == deletionRequest+gap && deletedRow.id > 0 {
+						mock.rows = append(mock.rows, sortedRow{id: 1000, second: deletedRow.second})
+					}
+					listedIDs = sliceWindow(mock.serve(writer, request).(object)["rows"].([]object), 0, 7)
+					return object{"rows": listedIDs}
+				})
+				reader := newPageReader(api.OrderOldest, 50)
+				reader.readToEnd(t, newEngine(t, token.GenerateKey(), sourceEntry{server.url, formatEmptyPageEntry("time", true)}))
+				require.NoError(t, reader.err)
+				reader.requireNoSilentFault(t, slices.DeleteFunc(expectedIDs, func(id string) bool { return id == fmt.Sprint(deletedRow.id) }))
+			}
+		}
+	}
+}

@@ -98,6 +98,8 @@ func (b *binder) bindText(field Field, term *term) Filter {
 	switch {
 	case term.regex != "":
 		return b.bindRegex(field, term)
+	case b.grammar >= Grammar7 && field.IsParticipant() && term.isOneFullName():
+		return b.bindTextSpellings(field, term).MapPredicates(markPartyName)
 	case b.grammar != Grammar1:
 		return b.bindTextSpellings(field, term)
 	case term.hasFinalWildcard():

@@ -82,6 +82,8 @@ type Predicate struct {
 	ReadsMarkup bool
 	// IgnoresAccents is true if a keyword or text is compared after fold.RemoveAccents.
 	IgnoresAccents bool
+	// IsPartyName is true if a text is a name, which matches certainly only within one party of a list. The native protocol does not carry it.
+	IsPartyName bool
 	// IsRangeBound is true if the predicate is no term of the query, but bounds the range of keys that one request reads.
 	IsRangeBound bool
 	// Pattern is set for OpPattern.

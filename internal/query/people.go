@@ -11,6 +11,8 @@ const (
 	participantsField = "participants"
 	// PartyDelimiters end a party of a list, or the name before its address. A comma may also lie inside a name.
 	PartyDelimiters = ";|<>()[]{}\"“”\t\r\n；、，"
+	// PartySeparators lie inside no name of a person.
+	PartySeparators = ";|<>/&\t；、"
 	// NameSuffix turns the name of a field of addresses into that of the field with their display names.
 	NameSuffix = "_name"
 )
@@ -106,6 +108,17 @@ func (t *term) getComparedType(field Field) FieldType {
 // isFullName reports whether the term may be a name of several words, which no login is.
 func (t *term) isFullName() bool {
 	return t.mayBeName() && len(splitName(t.plainText)) > 1 && strings.ContainsFunc(t.plainText, unicode.IsLetter)
+}
+
+// isOneFullName is isFullName, except for a text that would itself be a list of parties.
+func (t *term) isOneFullName() bool {
+	return t.isFullName() && t.proximity == nil && !strings.ContainsAny(t.plainText, PartySeparators) && strings.Count(t.plainText, ",") <= 1
+}
+
+// markPartyName changes a predicate that the binder has just added.
+func markPartyName(leaf Filter) Filter {
+	leaf.Predicate.IsPartyName = true
+	return leaf
 }
 
 func splitName(text string) []string {

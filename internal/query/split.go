@@ -81,6 +81,9 @@ func (s *splitter) relaxFilter(filter Filter, isNegated bool) (superset Filter, 
 			return superset, false
 		}
 		pushdown := s.classify(filter.Predicate)
+		if isNegated && filter.Predicate.IsPartyName {
+			pushdown = PushdownNone // A source also rejects a row that has the name across two parties.
+		}
 		if pushdown == PushdownExact || (pushdown == PushdownInexact && !isNegated) {
 			return negateIf(filter, isNegated), pushdown == PushdownExact
 		}

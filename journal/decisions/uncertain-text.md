@@ -116,5 +116,4 @@ was rejected too, because the filters of PostgreSQL and OpenSearch are no supers
 Before a shortcut for JSON was added, `BenchmarkFindAlternatives` went from 0.68 ms to between 0.88 and 1.19 ms for 100 kB of prose, and from 6.4 ms to between 10.0 and 10.9 ms for a JSON log.
 These are single runs on a loaded machine. A mail that the raw screen rejects does not pay this.
 
-Still missed without a sign: a named wiki tag or a roff font inside a word, carriage control characters of a report, undeclared UTF-7, HZ and Punycode, hex dumps, quoted base64, cells of a text table that wrap,
-and strings that source code or JSON splits. Most would delete or produce letters, which needs a hazard of its own.
+The carriage control characters of a report are still missed without a sign. [A later fix](../bugs/extraction/undeclared-encodings-and-layouts.md) has the other inputs of that set.

@@ -36,6 +36,10 @@ func (p *Part) renderText(content []byte) (text reading.Text, links []reading.Te
 	if undeclared != "" {
 		text, links = p.addDecoding(text, links, undeclared)
 	}
+	if likelier := findLikelierCharset(label, content, minBodyHighBytes); likelier != "" {
+		other, _ := DecodeCharset(likelier, content)
+		text, links = p.addDecoding(text, links, other)
+	}
 	if isCharsetKnown && isDefaultLabel(label) && !utf8.Valid(content) {
 		text = addOtherCharsets(text)
 		if isPlausibleDOSText(content) {

@@ -125,7 +125,8 @@ func decodeWords(value string) (_ string, isKnown bool) {
 		text, isWordKnown := DecodeCharset(label, pending)
 		// A field has one reading, so UTF-8 under another label counts as unknown.
 		undeclared, isPlausible := decodeUndeclared(label, pending, text)
-		isKnown = isKnown && isWordKnown && isPlausible && (undeclared == "" || !utf8.Valid(pending))
+		isKnown = isKnown && isWordKnown && isPlausible && (undeclared == "" || !utf8.Valid(pending)) &&
+			findLikelierCharset(label, pending, minHeaderHighBytes) == ""
 		decoded.WriteString(text)
 		pending = pending[:0]
 	}

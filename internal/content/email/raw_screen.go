@@ -231,7 +231,8 @@ func (s *rawScreener) addText(part *Part) (isDecided bool) {
 // addContent adds a text in UTF-8, or else in a charset of single bytes.
 func (s *rawScreener) addContent(content []byte, hasSingleBytes bool) (isDecided bool) {
 	// hasFileSignature and mayHoldEncodedText test for these.
-	if bytes.HasPrefix(content, []byte("%PDF-")) || hasBase64(content) || hasSingleBytes && hasAdjacentHighBytes(content) {
+	if bytes.HasPrefix(content, []byte("%PDF-")) || hasBase64(content) || hasSingleBytes && hasAdjacentHighBytes(content) ||
+		encoded.HasUndeclaredEncoding(content) {
 		return false
 	}
 	var buffer [32]reading.Alternative

@@ -243,3 +243,12 @@ func FuzzRawScreen(f *testing.F) {
 		checkRawScreen(t, rawHeader, otherBody)
 	})
 }
+
+func TestRawScreenLeavesAnUndeclaredEncodingToTheExtraction(t *testing.T) {
+	for _, body := range []string{
+		"Stra+AN8-e", "~{;X?[~}", "xn--zrich-kva.example", "ze[i]bra", `ze\fBbra`, "0000 7a 65 62 72 61 20 7a 65 62 72 61 20 7a 65 62 72\n0010 61\n",
+	} {
+		require.False(t, checkRawScreen(t, "\r\n", body), body)
+	}
+	require.True(t, checkRawScreen(t, "\r\n", "'ze' + 'bra'\n| a | wire |\n|   | fees |\n"))
+}

@@ -95,6 +95,11 @@ func findAlternatives(text string, depth int, remaining *limits) []reading.Alter
 	s.scanLinks()
 	s.scanRecords()
 	s.scanInterruptions()
+	if depth == 0 { // A raw screen could not follow these below another encoding.
+		s.scanUndeclaredEncodings()
+		s.scanTables()
+	}
+	s.scanSplitStrings()
 	if depth > 0 && !s.isASCII {
 		s.scanCharacterPairs()
 	}

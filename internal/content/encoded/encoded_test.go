@@ -117,6 +117,10 @@ func FuzzFindAlternatives(f *testing.F) {
 	for text := range phrasesByText {
 		f.Add(text)
 	}
+	for text := range phraseByUndeclaredText {
+		f.Add(text)
+	}
+	f.Add("| ü | a wire |\n|   | fee 'a'+'b' |")
 	f.Fuzz(func(t *testing.T, text string) {
 		alternatives := FindAlternatives(text)
 		require.True(t, slices.IsSortedFunc(alternatives, func(a, b reading.Alternative) int { return a.Start - b.Start }))

@@ -38,13 +38,22 @@ func countBase64Bytes(text string) (byteCount int) {
 	return byteCount
 }
 
+// skipToNextLine removes the white space at the start of text, and after a line break the marks of a quotation.
+func skipToNextLine(text string) string {
+	rest := strings.TrimLeft(text, " \t\r\n")
+	if strings.HasPrefix(rest, ">") && strings.Contains(text[:len(text)-len(rest)], "\n") {
+		return strings.TrimLeft(rest, " >")
+	}
+	return rest
+}
+
 // findRunEnd returns the length of the run of base64 at the start of text, without its padding. A run continues over
 // line breaks and indentation until a line is short.
 func findRunEnd(text string) int {
 	end := countBase64Bytes(text)
 	characterCount := end
 	for lineBytes := end; lineBytes >= minWrappedBytes; {
-		next := strings.TrimLeft(text[end:], " \t\r\n")
+		next := skipToNextLine(text[end:])
 		nextBytes := countBase64Bytes(next)
 		characterCount += nextBytes
 		// A short line that does not complete the last group is a word after the run.
@@ -94,7 +103,7 @@ func (x *extraction) readNarrowBase64(text string) error {
 			continue
 		}
 		// A shorter last line may be the first line of another block.
-		text = text[strings.LastIndexAny(block, " \t\r\n")+1:]
+		text = text[strings.LastIndexAny(block, " \t\r\n>")+1:]
 		if len(block) <= minBase64Bytes || !hasMixedCase(block) {
 			continue
 		}
@@ -116,7 +125,7 @@ func findNarrowBlockEnd(text string, width int) int {
 		if end == len(text) || (text[end] != '\r' && text[end] != '\n') {
 			break
 		}
-		next := strings.TrimLeft(text[end:], " \t\r\n")
+		next := skipToNextLine(text[end:])
 		lineBytes = countBase64Bytes(next)
 		characterCount += lineBytes
 		isComplete := characterCount%4 == 0 || strings.HasPrefix(next[lineBytes:], "=")

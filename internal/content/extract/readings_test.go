@@ -15,7 +15,6 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/content/encoded"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/phrase"
 )
 
@@ -178,13 +177,6 @@ func TestChargesTheReadingsOfHTMLRevisions(t *testing.T) {
 		// The readings exist with their markers, without them, and with collapsed spaces.
 		assert.GreaterOrEqual(t, float64(chargedBytes), 2.25*float64(len(result.Texts[0].Text)), "%d words in a line", wordCount)
 	}
-}
-
-func TestSearchesOrListsALegacyCharsetThatIsDeclaredAsAnother(t *testing.T) {
-	knownbug.Run(t, `neither searched nor listed`, func(t *testing.T) {
-		result := readContent(t, "a.eml", []byte("From: dana@north.example\nContent-Type: text/plain; charset=windows-1251\n\n\xcf\xd4\xcb\xc1\xd4"))
-		assert.True(t, len(result.UnsearchableParts) > 0 || strings.Contains(listWords(result), joinWords("откат")), "neither searched nor listed")
-	})
 }
 
 func TestJoinsEveryPairOfLinesOfLongEmbeddedHTML(t *testing.T) {

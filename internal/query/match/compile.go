@@ -175,7 +175,7 @@ func canMerge(a, b *query.Predicate) bool {
 	isSpecial := func(operator query.Operator) bool {
 		return operator == query.OpPattern || operator == query.OpIdentical || operator == query.OpLogin
 	}
-	return a.Field == b.Field && a.Type == b.Type && a.IsLenient == b.IsLenient && a.IgnoresAccents == b.IgnoresAccents &&
+	return a.Field == b.Field && a.Type == b.Type && a.IsLenient == b.IsLenient && a.IgnoresAccents == b.IgnoresAccents && a.IsPartyName == b.IsPartyName &&
 		(a.Operator == b.Operator || (!isSpecial(a.Operator) && !isSpecial(b.Operator)))
 }
 
@@ -211,6 +211,8 @@ func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 	c.addMarkupField(first)
 	var test scalarTest
 	switch {
+	case first.IsPartyName:
+		return c.compilePartyNames(predicates)
 	case first.Operator == query.OpRegex:
 		return &regexNode{field: first.Field, pattern: first.Value, regex: getRegex(first.Value)}
 	case first.Operator == query.OpSample:

@@ -18,13 +18,6 @@ func TestEscapeAndTaggedAddressInAColumnArePossibleMatches(t *testing.T) {
 	})
 }
 
-func TestNameAcrossTwoPartiesIsNoCertainMatch(t *testing.T) {
-	knownbug.Run(t, `NOT loses the row`, func(t *testing.T) {
-		filter := bindToPartySchema(t, query.LatestGrammar, `to:"Dana Weiss"`)
-		assert.NotEqual(t, truthTrue, evaluateValue(t, filter, "to", "Bob Weiss, Dana Lee"), "NOT loses the row")
-	})
-}
-
 func TestTextThatMayBeAnOperatorOrAListNumberMatchesInBothReadings(t *testing.T) {
 	knownbug.Run(t, `(?s)transf!" misses.*5 agent misses.*a. wire misses`, func(t *testing.T) {
 		for _, text := range []string{`"wire transf!"`, "wire w/ 5 agent", "a. wire"} {

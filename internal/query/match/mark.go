@@ -83,6 +83,8 @@ func appendMarks(marks []string, root node, state *evaluation) []string {
 		return append(marks, formatMark(typed.field.name, causeSeveralReadings))
 	case *patternNode:
 		return append(marks, formatMark(typed.form.name, causeSeveralReadings))
+	case *partyNameNode:
+		return append(marks, formatMark(typed.field, causeSeveralReadings))
 	case *regexNode:
 		return append(marks, formatMark(typed.field, causeSeveralReadings))
 	case *scalarNode:

@@ -79,9 +79,8 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K35 | A capitalized term before a pasted name, as in `Kickback Dana <dana@north.example>`, is read as a part of the name and dropped. A notice says so. | No fix exists, or an attempt failed. |
 | K36 | Escapes, rewritten links and tagged or rewritten addresses (`dana+legal@`) are not matched in a mail's subject or in a field of a database or native source, with no sign. | Subjects are fixed, but not columns. |
 | K37 | Text in a PDF font with a wrong but plausible mapping is neither found nor listed. | No fix exists, or an attempt failed. |
-| K38 | Text in one non-Western charset that is declared as another is neither found nor listed. | A fix is known. |
-| K39 | Neither found nor listed: a phrase in a wrapped cell of a text table, in a split string of code or JSON, or interrupted in every reading of a PDF; the words of two touching PDF cells. | A fix is known. |
-| K40 | Neither found nor listed: quoted base64, undeclared UTF-7, HZ and Punycode, hex dumps, wiki or roff tags inside a word, touching fields of other record formats, and unreadable base64 below 4 KiB. | A fix is known. |
+| K39 | Neither found nor listed: a phrase in a wrapped cell of a text table without rules, in a JSON array of fragments, or interrupted in every reading of a PDF; the words of two touching PDF cells. | Ruled tables and split strings are fixed. Further readings would add more false matches than finds. |
+| K40 | Neither found nor listed: a compressed file in a hex dump, touching fields of other record formats, and unreadable base64 below 4 KiB. | Quoted base64, UTF-7, HZ, Punycode, text in dumps and tags inside a word are fixed. |
 | K41 | If an HTTP source answers a download with status 200 and an error in XML (on S3 also JSON), that error is searched in place of the file, with no sign. | An error with an `ETag` or `Last-Modified` is still searched in place of an object. |
 | K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. HTML in REST fields and stored markup are neither charged nor cancellable; an HTML body peaks at eight times its size, with at most 5.5 charged. | A fix is known. |
 | K44 | In `interleave`, a delivered mail that is moved to a later folder comes again under a new id, unmarked, **also in an export**. | A fix is known. |

@@ -87,8 +87,8 @@ func (r *read) begin() *exchange {
 	r.offerTime = time.Now()
 	r.deliveryCount = r.policy.breaker.getReplyLog().deliveryCount
 	r.policy.retryBudget.deposit()
-	if r.call.expectsLargeReply() || r.call.ExpectedBytes >= network.InitialWindowBytes {
-		r.callerContext = network.MarkBulk(r.callerContext)
+	if r.call.expectsLargeReply() || r.call.ExpectedBytes >= network.MinBulkBytes {
+		r.callerContext = network.MarkBulkBytes(r.callerContext, r.call.ExpectedBytes)
 	}
 	return r.admit()
 }

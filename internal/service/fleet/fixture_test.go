@@ -280,7 +280,7 @@ func (n *testNode) fetchRows(ctx context.Context, request source.PageRequest) ([
 }
 
 func (n *testNode) fetchSmallPage() error {
-	_, err := readRows(n.t.Context(), n.source, scheduler.Call{ExpectedBytes: network.InitialWindowBytes - 1}, source.PageRequest{Limit: 1})
+	_, err := readRows(n.t.Context(), n.source, scheduler.Call{ExpectedBytes: network.MinBulkBytes - 1}, source.PageRequest{Limit: 1})
 	return err
 }
 

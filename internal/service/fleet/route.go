@@ -26,11 +26,14 @@ const (
 )
 
 // ShouldForward implements scheduler.Router. This is the whole routing rule: a source with limits or scarce connections is read
-// through its owner. Of the other reads, those whose reply fits TCP's initial window go directly, and larger ones through
+// through its owner. Of the other reads, those whose reply is well within TCP's initial window go directly, and larger ones through
 // the owner, whose windows are open. So does a read that takes a request for each row, and so needs a whole pool.
 func (s *Source) ShouldForward(call scheduler.Call) bool {
-	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.InitialWindowBytes {
+	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.MinBulkBytes {
 		return false
+	}
+	if !call.IsBulk() {
+		s.pageLoad.addRead(call.ExpectedBytes, time.Now())
 	}
 	owners := s.listActiveOwners(call)
 	if len(owners) == 0 {
@@ -41,11 +44,14 @@ func (s *Source) ShouldForward(call scheduler.Call) bool {
 }
 
 // listActiveOwners returns the candidates at which call may start. Limits and bulk work need one queue, and so the first owner. No
-// queue holds back a page of a source without limits, so the standbys share those: all their rows cross the hop.
+// queue holds back a page of a source without limits, and all its rows cross the hop, so the standbys share those under a high load.
 func (s *Source) listActiveOwners(call scheduler.Call) []*link.Peer {
 	ownerCount := 1
 	if !s.isExclusive() && !call.IsBulk() {
 		ownerCount += standbyCount
+		if !s.hasCostlyRows {
+			ownerCount = s.pageLoad.countOwners(len(s.fleet.view.Load().addresses))
+		}
 	}
 	candidates := s.getCandidates()
 	return candidates[:min(ownerCount, len(candidates))]

@@ -17,6 +17,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 func TestSmallReplyGoesDirectlyUnlessTheSourceHasLimits(t *testing.T) {
@@ -29,6 +30,19 @@ func TestSmallReplyGoesDirectlyUnlessTheSourceHasLimits(t *testing.T) {
 	}
 }
 
+func TestFirstOwnerReadsAllLargePagesUnderALowLoad(t *testing.T) {
+	nodes := startFleet(t, 5, "")
+	// A node that is late is passed over, so one round without that is enough.
+	waitUntil(t, func() bool {
+		ownerRequestCount := listRequestCounts(nodes)[0]
+		for _, n := range nodes {
+			_, err := readRows(t.Context(), n.source, scheduler.Call{ExpectedBytes: network.MinBulkBytes}, source.PageRequest{Limit: 1})
+			require.NoError(t, err)
+		}
+		return listRequestCounts(nodes)[0] == ownerRequestCount+int64(len(nodes))
+	})
+}
+
 func TestOwnerAndStandbysShareThePagesWithLargeOrCostlyRows(t *testing.T) {
 	for _, hasCostlyRows := range []bool{false, true} {
 		nodes := startFleet(t, 5, "")
@@ -36,7 +50,7 @@ func TestOwnerAndStandbysShareThePagesWithLargeOrCostlyRows(t *testing.T) {
 		client.hasCostlyRows = hasCostlyRows
 		var call scheduler.Call
 		if !hasCostlyRows {
-			call.ExpectedBytes = scheduler.LargeReplyBytes
+			call.ExpectedBytes = ownerBytesPerSecond / 10
 		}
 		waitUntil(t, func() bool {
 			_, err := readRows(t.Context(), client, call, source.PageRequest{Limit: 1})

@@ -35,6 +35,7 @@ type Source struct {
 	positionFields []string
 	declines       declineTable
 	path           networkPath
+	pageLoad       forwardedLoad
 	nextReportTime atomic.Pointer[time.Time]
 
 	// usage is read-locked by each request of another node. hasServed is true after a read as the owner, until KeepWarm has seen it.

@@ -20,10 +20,8 @@ func (b *responseBody) Read(buffer []byte) (length int, err error) {
 		length, b.err = b.content.Read(buffer)
 		if b.err != nil {
 			c := b.connection
-			duration, isCold := time.Since(c.prefixTime), c.slowness == 0
-			if c.addSample(c.receivedBytes, duration, c.pool.roundTrip.get()) && isCold {
-				c.pool.slowStartDuration.Store((c.pool.slowStartDuration.Load() + int64(duration)) / 2)
-			}
+			c.bodyDuration, c.hasUnmeasuredReply = time.Since(c.prefixTime), true
+			c.addSample(c.receivedBytes, c.bodyDuration, c.pool.roundTrip.get())
 		}
 	}
 	return length, b.err

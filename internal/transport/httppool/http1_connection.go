@@ -71,8 +71,11 @@ type connection struct {
 	isEjected bool
 
 	throughput
-	// isBusyFast is true while the connection counts in the pool's busyFastCount.
-	isBusyFast bool
+	window   sendWindow
+	transfer transfer
+	// bodyDuration is the time from prefixTime to the end of the last response. hasUnmeasuredReply is true until window reflects that response.
+	bodyDuration       time.Duration
+	hasUnmeasuredReply bool
 	// receivedBytes counts the bytes since the start of the response, at prefixTime.
 	receivedBytes int64
 	prefixTime    time.Time
@@ -115,6 +118,9 @@ func (p *http1Pool) send(ctx context.Context, request *Request) (*http.Response,
 		c.isBulk = isBulk
 		traceConnection(ctx, c.socket, !c.prefixTime.IsZero())
 		mayRetry, sendTime := c.mayBeStale && retryCount < maxStaleRetryCount, time.Now()
+		if isBulk {
+			p.startTransfer(ctx, c, sendTime)
+		}
 		err = c.send(ctx, request, sendTime)
 		if errors.Is(err, errNotQuiet) {
 			continue

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/rawconn"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 const (
@@ -38,24 +39,26 @@ type http1Pool struct {
 	cancelDials       context.CancelFunc
 	drainCount        atomic.Int64
 	roundTrip         roundTripMeter
-	// slowStartDuration is the recent time.Duration of the body of a large reply on a connection without an open window.
-	slowStartDuration atomic.Int64
 	ejector           ejector
 	// awaitTime is when the first request was sent that no response has followed, in Unix nanoseconds, or 0.
 	awaitTime atomic.Int64
 
 	mutex sync.Mutex
-	// idle is a stack. fastIdle holds the connections whose windows are open, which are kept for large replies.
-	idle, fastIdle []*connection
+	// idle is a stack. fastIdle holds the connections whose windows are open, which are kept for large replies, in the order of
+	// their release. bulkBusy holds those that are waiting for a large reply.
+	idle, fastIdle, bulkBusy []*connection
 	// waiters holds a chan grant for each request without a connection. It is empty unless idle and fastIdle are.
-	// fastWaiters does so for the large replies that wait for one of the busyFastCount connections in use.
-	waiters, fastWaiters                                      list.List
-	openCount, dialCount, busyFastCount, sizeLimit, warmCount int
-	sampleOffset, reservedCount                               int
-	isWarm, isClosed                                          bool
+	waiters                                    list.List
+	windowWaiters                              []*windowWaiter
+	replies                                    replyMeter
+	openCount, dialCount, sizeLimit, warmCount int
+	sampleOffset, reservedCount                int
+	isWarm, isClosed                           bool
 	// The peaks of the count of busy connections and waiters, in this demandWindow and the one before.
 	peakDemand, previousPeakDemand                      int
 	windowEndTime, redialTime, distrustEndTime, useTime time.Time
+	// handshakeRoundTrip is what the kernel has measured on the newest connection, or 0.
+	handshakeRoundTrip time.Duration
 	// replacementTime is when replaceIdleIfSilent last closed the idle connections.
 	replacementTime time.Time
 }
@@ -84,32 +87,27 @@ func (p *http1Pool) acquire(ctx context.Context, isBulk bool) (*connection, erro
 		p.mutex.Unlock()
 		return nil, ErrClosed
 	}
-	// HTTP/1.1 has no PING, so a small reply keeps the window of the longest idle of these open.
-	if len(p.fastIdle) > 0 && time.Since(p.fastIdle[0].activeTime) > windowPingDelay/2 && time.Since(p.fastIdle[0].measureTime) < demandWindow {
-		defer p.mutex.Unlock()
-		return p.takeFast(0), nil
+	stack, index := &p.idle, len(p.idle)-1
+	if index < 0 {
+		stack, index = &p.fastIdle, 0 // That window is the next to close.
 	}
-	stack := &p.idle
-	if len(p.idle) == 0 {
-		stack = &p.fastIdle
-	}
-	if last := len(*stack) - 1; last >= 0 {
-		c := (*stack)[last]
-		*stack = slices.Delete(*stack, last, last+1)
+	if len(*stack) > 0 {
+		c := (*stack)[index]
+		*stack = slices.Delete(*stack, index, index+1)
 		p.startDials()
 		p.mutex.Unlock()
 		return c, nil
 	}
-	result := p.waitForGrant(ctx, &p.waiters)
+	result := p.waitForGrant(ctx)
 	return result.connection, result.err
 }
 
-// waitForGrant joins queue and releases the mutex.
-func (p *http1Pool) waitForGrant(ctx context.Context, queue *list.List) grant {
+// waitForGrant joins waiters and releases the mutex.
+func (p *http1Pool) waitForGrant(ctx context.Context) grant {
 	granted := make(chan grant, 1)
-	element := queue.PushBack(granted)
+	element := p.waiters.PushBack(granted)
 	p.startDials()
-	endWait := startWait(ctx, p.openCount == 0 || queue == &p.waiters && queue.Len() <= p.dialCount)
+	endWait := startWait(ctx, p.openCount == 0 || p.waiters.Len() <= p.dialCount)
 	defer endWait()
 	p.mutex.Unlock()
 
@@ -119,7 +117,7 @@ func (p *http1Pool) waitForGrant(ctx context.Context, queue *list.List) grant {
 	case <-ctx.Done():
 	}
 	p.mutex.Lock()
-	queue.Remove(element)
+	p.waiters.Remove(element)
 	p.mutex.Unlock()
 	if len(granted) > 0 {
 		if result := <-granted; result.err == nil {
@@ -139,14 +137,14 @@ func (p *http1Pool) release(c *connection) {
 		p.remove(c)
 		return
 	}
-	if c.isBusyFast {
-		c.activeTime = p.useTime
+	if c.hasUnmeasuredReply {
+		c.hasUnmeasuredReply = false
+		p.measureWindow(c, p.useTime)
 	}
-	p.clearFast(c)
-	switch isFast := p.isFast(c); {
-	case isFast && p.fastWaiters.Len() > 0:
-		p.markFast(c)
-		grantToWaiter(&p.fastWaiters, grant{connection: c})
+	p.endTransfer(c)
+	windowBytes := c.window.estimateBytes(p.useTime, p.getTiming())
+	switch isFast := windowBytes > network.InitialWindowBytes && !c.score.IsSuspect(); {
+	case isFast && p.grantWindow(c, windowBytes):
 	case p.waiters.Len() > 0:
 		grantToWaiter(&p.waiters, grant{connection: c})
 	case isFast:
@@ -172,7 +170,7 @@ func (p *http1Pool) remove(c *connection) {
 		p.distrustEndTime = time.Now().Add(distrustDuration)
 	}
 	go c.close() // Closing a TLS connection writes to it, which can block.
-	p.clearFast(c)
+	p.endTransfer(c)
 	p.openCount--
 	p.startDials()
 }
@@ -253,6 +251,7 @@ func (p *http1Pool) addConnection() {
 	}
 
 	p.openCount++
+	p.handshakeRoundTrip = rawconn.InspectPath(socket).MinRoundTrip
 	c := newConnection(p, socket)
 	if isPrimed {
 		c.prefixTime = time.Now()

@@ -2,28 +2,33 @@ package bounds
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sort"
 )
 
 // The first byte of an encoding.
 const (
-	// layoutCells has a bound for each stream.
+	// layoutCells has a bound for each stream. Only earlier releases write it.
 	layoutCells = 1 + iota
 	// layoutGroups lists the nearest streams of each group, and the ended ones. The others share one lower bound.
 	layoutGroups
 	// layoutGroupsWithoutEnds gives the ended streams that lower bound too.
 	layoutGroupsWithoutEnds
+	// layoutTree has a bound for each stream. tree.go describes it.
+	layoutTree
 )
 
 // A cell of precision p is about 2^-p as wide as its distance from the frontier.
 const (
-	maxPrecision, minPrecision = 5, 1
 	// listedPrecision applies to the listed streams of a group. With less, the shared bounds of many groups coincide.
 	listedPrecision, sharedPrecision = 4, 7
 	// groupSize consecutive streams form a group. Tokens depend on it.
 	groupSize = 64
 )
+
+// treeLevels is in descending order of size.
+var treeLevels = []treeLevel{{5, 8}, {4, 8}, {3, 16}, {2, 64}, {1, math.MaxInt}}
 
 // ErrMalformed means that data is not a result of Encode.
 var ErrMalformed = errors.New("the encoding of the bounds has an unknown layout")
@@ -34,8 +39,8 @@ func EstimateBytes(streamCount int) int { return 24 + streamCount*5/4 }
 // Encode returns the most exact encoding of bounds that has at most maxBytes. It is empty if none fits. No stream may
 // have an unread row before frontier, and Decode needs the same frontier.
 func Encode(bounds []Bound, frontier int64, maxBytes int) []byte {
-	for precision := maxPrecision; precision >= minPrecision; precision-- {
-		if data := encodeCells(bounds, frontier, precision, maxBytes); data != nil {
+	for _, level := range treeLevels {
+		if data := encodeTree(bounds, frontier, level, maxBytes); data != nil {
 			return data
 		}
 	}
@@ -65,6 +70,8 @@ func Decode(data []byte, streamCount int, frontier int64) ([]Bound, error) {
 	}
 	model := &boundModel{coder: newReader(data[1:]), frontier: frontier}
 	switch layout := data[0]; layout {
+	case layoutTree:
+		model.codeTree(bounds, treeLevel{}, 0)
 	case layoutCells:
 		for index := range bounds {
 			bounds[index] = model.codeStream(Unknown)
@@ -108,13 +115,9 @@ func (m *boundModel) finishWithin(maxBytes int) []byte {
 	return m.coder.finish()
 }
 
-func encodeCells(bounds []Bound, frontier int64, precision, maxBytes int) []byte {
-	model := &boundModel{
-		coder: newWriter([]byte{layoutCells}), frontier: frontier, precision: precision, lowerBoundPrecision: precision,
-	}
-	for index := 0; index < len(bounds) && len(model.coder.data) < maxBytes; index++ {
-		model.codeStream(bounds[index])
-	}
+func encodeTree(bounds []Bound, frontier int64, level treeLevel, maxBytes int) []byte {
+	model := &boundModel{coder: newWriter([]byte{layoutTree}), frontier: frontier, lowerBoundPrecision: level.precision}
+	model.codeTree(bounds, level, maxBytes)
 	return model.finishWithin(maxBytes)
 }
 

@@ -56,6 +56,27 @@ func TestCellsKeepTheirWidthWhileTheFrontierAdvances(t *testing.T) {
 	}
 }
 
+func TestCellsOfEarlierReleasesDecode(t *testing.T) {
+	decoded, err := Decode([]byte("\x01\x05a\xc9\x01H\x13\xd6\x98"), 5, -100)
+	require.NoError(t, err)
+	require.Equal(t, []Bound{{992, 1023}, NewLowerBound(992), NewExact(-70), Ended, Unknown}, decoded)
+}
+
+func TestDistantClusterIsDividedIntoCellsOfFewStreams(t *testing.T) {
+	const streamCount, clusterStart, clusterWidth = 1000, 1 << 45, 1 << 28
+	random, bounds := rand.New(rand.NewPCG(1, 1)), []Bound{NewExact(1)}
+	for len(bounds) < streamCount {
+		bounds = append(bounds, NewExact(clusterStart+random.Int64N(clusterWidth)))
+	}
+	for _, frontier := range []int64{0, 1, 1 << 44, clusterStart} {
+		var err error
+		bounds, err = Decode(Encode(bounds, frontier, EstimateBytes(streamCount)), streamCount, frontier)
+		require.NoError(t, err)
+		indexes, _ := SelectStreams(bounds, FindHorizon(bounds, pageSize))
+		assert.LessOrEqual(t, len(indexes), pageSize+treeLevels[0].maxSharedCount, "frontier %d", frontier)
+	}
+}
+
 func TestLowerBoundStaysBeyondTheFrontier(t *testing.T) {
 	for distance := int64(1); distance < 1<<40; distance = distance*3/2 + 1 {
 		decoded, err := Decode(Encode([]Bound{NewLowerBound(12_345 + distance)}, 12_345, 20), 1, 12_345)

@@ -32,6 +32,8 @@ const (
 	minFrontierSourceCount = 64
 	// minFrontierScanRows is the least request to a filtered source.
 	minFrontierScanRows = 24
+	// distantPageCount is the distance, in pages at the walk's pace, from which removeDistantSources applies.
+	distantPageCount = 16
 )
 
 // forecastFrontier requests rows from the sources that may have one before the horizon.
@@ -44,9 +46,8 @@ func (m *timeMerge) forecastFrontier() {
 	if !hasBounds {
 		horizon = m.findHorizon(rowCount)
 	}
-	likelyEnd := m.estimateScanEnd(least, rowCount)
-	indexes, unknownCount := m.selectBeforeHorizon(horizon, likelyEnd)
-	indexes = m.removeDistantCluster(indexes, likelyEnd)
+	indexes, unknownCount := m.selectBeforeHorizon(horizon, m.estimateScanEnd(least, rowCount))
+	indexes = m.removeDistantSources(indexes, m.estimateScanEnd(least, distantPageCount*rowCount))
 	for _, index := range indexes {
 		state := &m.state.Sources[index]
 		matchCount := rowCount + 1
@@ -100,23 +101,16 @@ func (m *timeMerge) selectBeforeHorizon(horizon Head, scanEnd iterator.Key) (ind
 	return indexes, unknownCount
 }
 
-// removeDistantCluster shortens indexes if it has far more sources than the page has rows, and a third of them have bounds
-// after likelyEnd. A loose horizon can end among hundreds of sources that share a coarse bound, for many pages in a row.
-func (m *timeMerge) removeDistantCluster(indexes []int, likelyEnd iterator.Key) []int {
-	maxCount := max(4*m.pageSize, minFrontierSourceCount)
-	if len(indexes) <= maxCount {
+// removeDistantSources removes the sources with a head after distantKey from indexes, if the last page ended at a direct
+// source whose replies are too small to prove a horizon. Each page of its rows would otherwise ask them all.
+func (m *timeMerge) removeDistantSources(indexes []int, distantKey iterator.Key) []int {
+	isDistant := func(index int) bool { return m.heads[index].Key.Compare(distantKey) > 0 }
+	last, planned := m.start.Turn, m.plan.Sources[m.start.Turn]
+	if bound, isNeeded := m.findPageBound(last); !m.hasStoredHorizon() || !isNeeded || bound.IsExact || isDistant(last) ||
+		planned.IsRemote || planned.getReplyRows() > int64(m.pageSize) {
 		return indexes
 	}
-	keys := make([]iterator.Key, len(indexes))
-	for rank, index := range indexes {
-		keys[rank] = m.heads[index].Key
-	}
-	slices.SortFunc(keys, iterator.Key.Compare)
-	isDistant := func(key iterator.Key) bool { return key.Compare(keys[maxCount]) >= 0 && key.Compare(likelyEnd) > 0 }
-	if !isDistant(keys[len(keys)*2/3]) { // To spare a few requests is not worth a second round trip.
-		return indexes
-	}
-	return slices.DeleteFunc(indexes, func(index int) bool { return isDistant(m.heads[index].Key) })
+	return slices.DeleteFunc(indexes, isDistant)
 }
 
 // requestAtFrontier asks the source at index, one of sourceCount, for the rows that hold matchCount matches.

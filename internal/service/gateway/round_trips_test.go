@@ -5,18 +5,21 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
 	"github.com/fedsearch/fedsearch/internal/sim/scenario"
 	"github.com/fedsearch/fedsearch/internal/sim/simsource"
 )
 
-// unevenSites is a random federation of 60 sources at 10 sites, without delays and quotas.
+// unevenSites is a random federation behind gateways, without delays and quotas.
 type unevenSites struct {
 	sources    []federation.Source
 	simulators []*simsource.Server
@@ -24,16 +27,16 @@ type unevenSites struct {
 	node       *engine.Engine
 }
 
-func startUnevenSites(b *testing.B, seed uint64, textPushdown string) *unevenSites {
+func startUnevenSites(b testing.TB, seed uint64, textPushdown string, sourceCount, siteCount int) *unevenSites {
 	defaults := federation.Settings{
 		"service_time": "0s", "tail_fraction": 0, "latency_step": "0s", "requests_per_second": 0, "http2": false,
 		"field_pushdown": map[string]string{"text": textPushdown}, "engine": map[string]any{"limits": nil, "hedging": "off"},
 	}
-	resolved, err := (&federation.Spec{Preset: federation.PresetRandom, Seed: seed, SourceCount: 60, Defaults: defaults}).Resolve()
+	resolved, err := (&federation.Spec{Preset: federation.PresetRandom, Seed: seed, SourceCount: sourceCount, Defaults: defaults}).Resolve()
 	require.NoError(b, err)
 	started := &unevenSites{sources: resolved.Sources}
 	var entries []string
-	for members := range slices.Chunk(resolved.Sources, 6) {
+	for members := range slices.Chunk(resolved.Sources, sourceCount/siteCount) {
 		var directEntries []string
 		for index := range members {
 			members[index].Name = formatSourceName(len(started.simulators))
@@ -48,7 +51,14 @@ func startUnevenSites(b *testing.B, seed uint64, textPushdown string) *unevenSit
 		added := startSite(b, 1, directEntries...)
 		started.sites, entries = append(started.sites, added), append(entries, added.entries...)
 	}
-	started.node = newEngine(b, entries...)
+	options, profileByName := newEngineOptions(b, entries...), map[string]*plan.Profile{}
+	for _, each := range options.Sources {
+		profileByName[each.Name] = plan.NewProfile(each.Connector)
+	}
+	options.Catalog, err = (*catalog.Catalog)(nil).Update(profileByName)
+	require.NoError(b, err)
+	started.node, err = engine.New(options)
+	require.NoError(b, err)
 	return started
 }
 
@@ -56,7 +66,7 @@ func startUnevenSites(b *testing.B, seed uint64, textPushdown string) *unevenSit
 type pageCosts struct{ pageCount, secondCount, fourthCount, requestCount, rowCount float64 }
 
 // readPage adds the costs of request to costs.
-func (u *unevenSites) readPage(b *testing.B, request api.SearchRequest, costs *pageCosts) (nextToken string) {
+func (u *unevenSites) readPage(b testing.TB, request api.SearchRequest, costs *pageCosts) (nextToken string) {
 	addCounters := func(sign float64) {
 		for _, simulator := range u.simulators {
 			counters := simulator.GetCounters()
@@ -77,6 +87,24 @@ func (u *unevenSites) readPage(b *testing.B, request api.SearchRequest, costs *p
 	return page.NextPageToken
 }
 
+func TestNoPageOfATimeOrderAsksAClusterOfSources(t *testing.T) {
+	skipIfShort(t)
+	const pageCount, maxRequestCount = 12, 75
+	started := startUnevenSites(t, 4, "exact", 500, 20)
+	for _, text := range []string{"custodian:alice", "otter"} {
+		request := api.SearchRequest{Query: text, Order: api.OrderNewest}
+		for pageNumber := 1; pageNumber <= pageCount; pageNumber++ {
+			page, requestCount := searchSites(t, started.node, started.sites, request)
+			assert.EqualValues(t, 1, requestCount, "site requests for page %d of %s", pageNumber, text)
+			if pageNumber > 1 {
+				assert.LessOrEqual(t, page.SourceRequestCount, maxRequestCount, "sources asked for page %d of %s", pageNumber, text)
+			}
+			request = api.SearchRequest{PageToken: page.NextPageToken}
+			page.Release()
+		}
+	}
+}
+
 // BenchmarkSecondSiteRequests counts the pages that take a second round trip, on the searches of workloads/sites.yaml.
 func BenchmarkSecondSiteRequests(b *testing.B) {
 	const seedCount, searchCount, pageCount = 4, 25, 8
@@ -85,7 +113,7 @@ func BenchmarkSecondSiteRequests(b *testing.B) {
 			b.Run(fmt.Sprintf("text=%s/%s", textPushdown, order), func(b *testing.B) {
 				var costs [2]pageCosts
 				for seed := range uint64(seedCount) {
-					started := startUnevenSites(b, seed+1, textPushdown)
+					started := startUnevenSites(b, seed+1, textPushdown, 60, 10)
 					for _, search := range scenario.DrawSearches(seed+1, started.sources, order)[:searchCount] {
 						request := api.SearchRequest{Query: search.Query, Sources: search.Sources, Order: order, PageSize: &search.PageSize}
 						for index := 0; index < pageCount && (index == 0 || request.PageToken != ""); index++ {

@@ -7,10 +7,8 @@
 Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
 
 ### Paging
-- A time order with a catalog over 140 to 260 gateway sources without `null_keys` is refused on its first page, although 62fbb870 read it to the end. A token of that release that had overflowed with 600 such sources stays refused.
 - A row that is inserted where a walk turns around came twice without `may_repeat`, six times. Not traced.
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
-- The reserve for a source that a gateway scans is a constant that a test compares with the codec. It is not derived from it.
 
 ### Connectors
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.

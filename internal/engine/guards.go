@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
 
@@ -34,6 +35,8 @@ func (w *openedWalk) lacksGuard(index int, bound *boundSource) bool {
 	lacksScope := planned.GetScopeHash() == 0 && capabilities.SettingHashes != nil && capabilities.SettingHashes.CanHaveScope
 	lacksFormat := capabilities.ReportsStreamFormat && !capabilities.MayOmitStreamFormat &&
 		state.StreamFormat == 0 && state.RowCount > 0 && (!state.IsRestarted || state.Continuation.Position != "")
-	return !planned.PinsSettings() || lacksScope || lacksFormat || walkPlan.UsesContract && walkPlan.LacksLaterSettings(index, capabilities) ||
+	skipsGap := planned.IsScanned && state.Continuation.Key != iterator.FirstKey &&
+		state.Continuation == iterator.NewKeyStart(state.Continuation.Key, iterator.GapPassed)
+	return !planned.PinsSettings() || skipsGap || lacksScope || lacksFormat || walkPlan.UsesContract && walkPlan.LacksLaterSettings(index, capabilities) ||
 		walkPlan.FindMissingLimits(index, bound.Connector, capabilities.FileLimit) != plan.ContentLimits{}
 }

@@ -12,11 +12,10 @@ import (
 
 // frontierWidth bounds the fields of a frontier that are not per source, and the seekable sources that keep a
 // continuation while none fails: the one inside a run of ties, and the one whose turn it is.
-const frontierWidth = boundsHeaderWidth + 400 + 2*260
+const frontierWidth = boundsHeaderWidth + 400 + 2*seekableSourceWidth
 
-// scannedSourceWidth is what a source that its gateway scans takes beyond a minimal continuation, which it always keeps:
-// its index, its bound, and the count and the digest of the consumed rows without a time.
-const scannedSourceWidth = 8 + 30 + 48
+// seekableSourceWidth is the reserve for one such source. A walk with scanned sources has a third, that of Token.findNextTail.
+const seekableSourceWidth = 260
 
 // reserveCatalogRoom establishes the size bound of a plan that is pinned in the catalog. Its positions do not all fit,
 // so a time order reserves a frontier, and the interleave a window.
@@ -64,12 +63,12 @@ func (t *Token) measureCatalogReserve() int {
 	if order == api.OrderInterleave {
 		return width + outsideWindowWidth*len(t.Plan.Sources)
 	}
-	var tightWidth, worstWidth, maxSlotWidth int
+	var tightWidth, worstWidth, maxSlotWidth, tailWidth int
 	for index := range t.Plan.Sources {
 		switch planned := &t.Plan.Sources[index]; getDefaultRole(planned) {
 		case roleAhead:
 			if planned.IsScanned && t.Plan.RuleRevision != source.RuleRevisionFormat6 {
-				width += worstSizing.getMinimalWidth(order, planned) + scannedSourceWidth
+				width, tailWidth = width+scanFormWidth, seekableSourceWidth
 			}
 			if width += coarseBoundWidth; !planned.OmitsStreamFormat {
 				width += streamFormatWidth
@@ -81,7 +80,7 @@ func (t *Token) measureCatalogReserve() int {
 		default:
 		}
 	}
-	return width + frontierWidth + max(tightWidth, worstWidth+maxSlotWidth)
+	return width + frontierWidth + tailWidth + max(tightWidth, worstWidth+maxSlotWidth)
 }
 
 // canHoldStartedSources reports whether the sources of a window that have consumed a row fit in every later state. They

@@ -57,24 +57,27 @@ func findFullCatalogToken(t *testing.T, random *rand.Rand, inputs []plan.Input, 
 }
 
 func TestFrontierHoldsThePositionOfEveryScannedSource(t *testing.T) {
-	for _, scannedCount := range []int{1, 30, 70, 600} {
+	for _, scannedCount := range []int{1, 30, 70, 260, 600} {
 		random := rand.New(rand.NewPCG(uint64(scannedCount), 0))
 		inputs, directory := newScannedDirectory(t, scannedCount)
 		created := findFullCatalogToken(t, random, inputs, directory)
-		if scannedCount == 600 {
-			require.Nil(t, created)
-			continue
-		}
-		state := generateWorstState(random, created.Plan)
-		state.Turn, state.Watermark.Key = 0, iterator.NewKey(0)
-		for index := range state.Sources {
-			if current := &state.Sources[index]; index >= scannedCount {
-				*current = merge.SourceState{Bound: iterator.NewKey(1 + random.Int64N(1<<50)), HasHead: true}
+		for _, tailShare := range []float64{0, 0.5, 1} {
+			state := generateWorstState(random, created.Plan)
+			state.Turn, state.Watermark.Key = 0, iterator.NewKey(0)
+			for index := range state.Sources {
+				if current := &state.Sources[index]; index >= scannedCount {
+					*current = merge.SourceState{Bound: iterator.NewKey(1 + random.Int64N(1<<50)), HasHead: true}
+				} else if current.IsRestarted = false; random.Float64() < tailShare {
+					current.Bound = iterator.LastKey
+				}
+			}
+			fitted, err := created.fit(nil, state)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, fitted.boundsWidth, fitted.frontier.measureBounds(state, minBoundWidth), "%d sources", scannedCount)
+			for index := range scannedCount {
+				hasPosition := fitted.frontier.roles[index] == roleOwn || fitted.frontier.scanForms[index] >= formGapUnread
+				require.True(t, hasPosition, "source %d of %d has only a key", index, scannedCount)
 			}
 		}
-		fitted, err := created.fit(nil, state)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, fitted.boundsWidth, fitted.frontier.measureBounds(state, minBoundWidth), "%d sources", scannedCount)
-		require.Len(t, fitted.frontier.listSources(roleOwn), scannedCount)
 	}
 }

@@ -35,6 +35,8 @@ type frontier struct {
 	// each of these, in the order of the plan.
 	keys       []iterator.Key
 	keyIndexes []int
+	// scanForms holds the form of each source with plan.Source.IsScanned that has only a bound.
+	scanForms []scanForm
 }
 
 // getDefaultRole returns the role that a token need not state.
@@ -55,21 +57,32 @@ type keyRange struct {
 	rank int
 }
 
-func (t *Token) newFrontier(state *merge.State) *frontier {
-	walkPlan := t.Plan
-	f, starts := &frontier{roles: make([]role, len(state.Sources))}, merge.NewFrontier(state, walkPlan.Order)
+func newEmptyFrontier(sourceCount int) *frontier {
+	return &frontier{roles: make([]role, sourceCount), scanForms: make([]scanForm, sourceCount)}
+}
+
+// newFrontier returns the frontier of state in which scanned sources give up their continuations for the forms up to maxForm.
+func (t *Token) newFrontier(state *merge.State, maxForm scanForm) *frontier {
+	walkPlan, nextTailIndex := t.Plan, t.findNextTail(state)
+	f, starts := newEmptyFrontier(len(state.Sources)), merge.NewFrontier(state, walkPlan.Order)
 	var ranges []keyRange
 	for index := range state.Sources {
 		current := &state.Sources[index]
 		// Only its continuation shows how far the scan or the search of this source has come within one key.
 		isInProgress := index == state.Turn && (current.IsStalled || !current.HasHead && current.Continuation.Position != "")
+		// No key says which rows without a time a source without ranges has consumed.
+		needsContinuation := current.Continuation.Position != "" || current.Bound == iterator.LastKey
+		needsContinuation = needsContinuation && t.directory.mayLackRanges(walkPlan.Sources[index].Name)
+		if walkPlan.Sources[index].IsScanned && current.HasRemainingRows() && t.directory.mayLackRanges(walkPlan.Sources[index].Name) {
+			form, isLossless := selectScanForm(current, findScanStart(starts, index))
+			mayReduce := form <= maxForm && (form != formRestart || index != nextTailIndex && starts.IsAhead(index))
+			f.scanForms[index], needsContinuation = form, !isLossless && !mayReduce
+		}
 		switch f.roles[index] = getDefaultRole(&walkPlan.Sources[index]); {
 		case current.Status == merge.Dropped:
 			f.roles[index] = roleDropped
 		case f.roles[index] != roleAhead || !current.HasRemainingRows():
-		// No key says which rows without a time such a source has consumed.
-		case isInProgress, (current.Continuation.Position != "" || current.Bound == iterator.LastKey) &&
-			t.directory.mayLackRanges(walkPlan.Sources[index].Name):
+		case isInProgress, needsContinuation:
 			f.roles[index] = roleOwn
 		// A failed source stays where it is, and the bounds of the others would be rounded by their distance from it.
 		case current.HasFailed && starts.IsAhead(index):
@@ -156,15 +169,18 @@ func (t *Token) allowsFrontier() bool {
 
 // fitFrontier is fit for a token with a frontier. The bounds take the space that the other fields leave.
 func (t *Token) fitFrontier(buffer []byte, state *merge.State) (*fitting, error) {
-	f := &fitting{token: t, state: *state, original: state, payload: buffer, frontier: t.newFrontier(state)}
-	f.state.HasFrontier = true
-	f.boundsWidth = f.frontier.measureBounds(state, ampleBoundWidth)
-	fits := f.writeFullDetail() || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) ||
-		f.writeBoundWidth(coarseBoundWidth) || f.writeBoundWidth(minBoundWidth) ||
-		f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn) ||
-		// What is left is reserved for the pages on which the failed sources catch up.
-		!state.HasFailures && (f.writeBoundWidth(0) || f.writeFloorLevels())
-	if !fits {
+	var f *fitting
+	fits, hasScans := false, slices.ContainsFunc(t.Plan.Sources, func(planned plan.Source) bool { return planned.IsScanned })
+	for maxForm := formUnread; !fits && maxForm <= formRestart && (f == nil || hasScans); maxForm++ {
+		f = &fitting{token: t, state: *state, original: state, payload: buffer, frontier: t.newFrontier(state, maxForm)}
+		f.state.HasFrontier = true
+		f.boundsWidth = f.frontier.measureBounds(state, ampleBoundWidth)
+		fits = f.writeFullDetail() || f.reduce(iterator.DetailHinted, nil) || f.writeLevel(hashedLevel) ||
+			f.writeBoundWidth(coarseBoundWidth) || f.writeBoundWidth(minBoundWidth) ||
+			f.reduce(iterator.DetailGuarded, f.hasTurn) || f.reduce(iterator.DetailMinimal, f.hasTurn)
+	}
+	// What is left is reserved for the pages on which the failed sources catch up.
+	if !fits && (state.HasFailures || !f.writeBoundWidth(0) && !f.writeFloorLevels()) {
 		return nil, ErrTooLarge
 	}
 	f.hasBounds = true

@@ -45,7 +45,7 @@ func (c *stateCodec) codeIndexes(isListed func(index int) bool) (indexes []int) 
 // codeRoles writes or reads c.frontier, and the flags of the sources that have only a bound.
 func (c *stateCodec) codeRoles(state *merge.State) {
 	if c.Reader != nil {
-		c.frontier = &frontier{roles: make([]role, len(state.Sources))}
+		c.frontier = newEmptyFrontier(len(state.Sources))
 		for index := range state.Sources {
 			c.frontier.roles[index] = getDefaultRole(&c.plan.Sources[index])
 		}
@@ -60,7 +60,15 @@ func (c *stateCodec) codeRoles(state *merge.State) {
 		}
 	}
 	hasOnlyBound := func(index int) bool { return roles[index] <= roleBehind }
-	restarted := c.codeIndexes(func(index int) bool { return hasOnlyBound(index) && state.Sources[index].IsRestarted })
+	forms := c.frontier.scanForms
+	for index := range roles {
+		if hasOnlyBound(index) && c.plan.Sources[index].IsScanned {
+			bitstream.CodeBits(c.Codec, &forms[index], scanFormWidth)
+		}
+	}
+	restarted := c.codeIndexes(func(index int) bool {
+		return hasOnlyBound(index) && state.Sources[index].IsRestarted && forms[index] != formRestart
+	})
 	timedOut := c.codeIndexes(func(index int) bool { return hasOnlyBound(index) && state.Sources[index].HasTimedOut })
 	if c.Reader == nil {
 		return
@@ -173,6 +181,7 @@ func (c *stateCodec) startSources(state *merge.State, rowsPerMatch merge.RowsPer
 			*current = merge.SourceState{Status: merge.Exhausted}
 		default:
 			current.StartAtFrontier(key, &c.plan.Sources[index].Source)
+			c.frontier.scanForms[index].startScan(current)
 			if current.RowsPerDelivery = rowsPerDelivery; c.plan.Sources[index].IsFiltered {
 				current.RowsPerMatch = rowsPerMatch
 			}

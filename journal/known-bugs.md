@@ -7,7 +7,6 @@
 Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
 
 ### Paging
-- A row that is inserted where a walk turns around came twice without `may_repeat`, six times. Not traced.
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
 
 ### Connectors

@@ -57,14 +57,14 @@ func (p *Page) setRows(rows []merge.Row) {
 }
 
 // reverseRows puts rows that were read backward into the user's order. That moves a marked repeat ahead of its unmarked
-// original, so the original is marked too.
+// original, so the original is marked too. So is a late row, which lies after the page and comes again on a following one.
 func (p *Page) reverseRows() {
 	slices.Reverse(p.Rows)
 	isMarked := map[[2]string]bool{}
 	for index := range p.Rows {
 		row := &p.Rows[index]
 		key := [2]string{row.Source, row.ID}
-		if row.MayRepeat {
+		if row.MayRepeat || row.Late {
 			isMarked[key] = true
 		}
 		row.MayRepeat = isMarked[key]

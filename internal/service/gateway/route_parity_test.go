@@ -174,9 +174,9 @@ func TestEveryRouteGivesTheSameAnswers(t *testing.T) {
 						}
 						if number%5 == 0 && !testing.Short() {
 							request.Query = definePeople("source:(a OR b) (" + text + ")")
-							actual := observeSearch(t, catalogReference, request, terms).sortBySource()
-							assert.Equal(t, expected.sortBySource().Rows, actual.Rows, "catalog")
-							assert.Equal(t, actual, observeSearch(t, catalogNode, request, terms).sortBySource(), "gateway with a catalog")
+							actual := observeSearch(t, catalogReference, request, terms)
+							assert.Equal(t, expected.sortBySource().Rows, actual.sortBySource().Rows, "catalog")
+							assert.Equal(t, actual, observeSearch(t, catalogNode, request, terms), "gateway with a catalog")
 						}
 					})
 				})

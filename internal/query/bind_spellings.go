@@ -1,5 +1,7 @@
 package query
 
+import "regexp"
+
 // isLenient reports whether Grammar2 reads the values of f leniently. A source that filters a text or a keyword follows
 // the native protocol, unless it has TraitLenientFilter, and no filter of that protocol could return what the lenient rules add.
 func (f Field) isLenient() bool {
@@ -90,9 +92,14 @@ func (b *binder) bindKeywordSpelling(field Field, keyword spelling) Filter {
 	case keyword.isPrefix:
 		return b.addPredicate(field, OpPrefix, keyword.text)
 	default:
-		return b.addPredicate(field, OpEqual, keyword.text)
+		filter := b.addPredicate(field, OpEqual, keyword.text)
+		filter.Predicate.AcceptsTags = b.grammar >= Grammar7 && filter.Predicate.IsLenient && untaggedAddressPattern.MatchString(keyword.text)
+		return filter
 	}
 }
+
+// untaggedAddressPattern accepts an address whose local part is ASCII, which an index of a database finds by its lower case.
+var untaggedAddressPattern = regexp.MustCompile(`^[\w.'-]+@[^@\s]+$`)
 
 func (b *binder) bindKeywordPattern(field Field, pattern Pattern) Filter {
 	if fragments, _ := SplitGlob(pattern.Text); fragments[0] != "" {

@@ -84,6 +84,8 @@ type Predicate struct {
 	IgnoresAccents bool
 	// IsPartyName is true if a text is a name, which matches certainly only within one party of a list. The native protocol does not carry it.
 	IsPartyName bool
+	// AcceptsTags is true if a lenient keyword is an address, which possibly matches with a tag too, as in dana+legal@example.com.
+	AcceptsTags bool
 	// IsRangeBound is true if the predicate is no term of the query, but bounds the range of keys that one request reads.
 	IsRangeBound bool
 	// Pattern is set for OpPattern.

@@ -108,6 +108,9 @@ func formatKeywordRegexp(predicate *query.Predicate, ignoreAbove int) string {
 		pattern, suffix = spelling.ExpandPrefix(predicate.Value), anyRegexp
 	}
 	expression := pattern.FormatRegexp()
+	if predicate.AcceptsTags {
+		expression = store.FormatTaggedAddressRegexp(predicate.Value)
+	}
 	if pattern == nil || len(expression) > maxPatternLength || (ignoreAbove > 0 && (suffix != "" || pattern.ComputeMaxBytes() > ignoreAbove)) {
 		return ""
 	}

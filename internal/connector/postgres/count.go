@@ -84,7 +84,7 @@ func (t *table) buildCountStatements(indexes *indexSet, filter query.Filter) []s
 			// An expression accepts more than the engine does.
 			isSuperset := "TRUE"
 			if !t.hasPredicate(filter, isSearch) {
-				isSuperset = field.formatAny(func(value string) string { return value + " ~ '" + mailboxExpression + "'" })
+				isSuperset = field.formatAny(func(value string) string { return value + " ~ '" + mailboxExpression + "' OR " + formatTagTest(value) })
 			}
 			unparsedConditions = append(unparsedConditions, fmt.Sprintf("CASE WHEN NOT %s AND %s THEN %s END", isLastColumn, isSuperset, condition.scanned))
 		}

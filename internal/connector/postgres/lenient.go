@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
@@ -59,9 +61,37 @@ func (f *filterFormatter) formatMailboxSearch(field field, predicates []*query.P
 		if expressions != nil {
 			condition += " AND " + f.formatRegexpMatch(value, expressions...)
 		}
-		return condition
+		return condition + f.formatTaggedAlternative(value, predicates)
 	})
 }
+
+// formatTaggedAlternative extends a condition to a value that starts with the local part of one of predicates and a plus sign.
+func (f *filterFormatter) formatTaggedAlternative(value string, predicates []*query.Predicate) string {
+	var localParts []string
+	for _, predicate := range predicates {
+		if localPart, _, _ := strings.Cut(predicate.Value, "@"); predicate.AcceptsTags {
+			localParts = append(localParts, strings.ToLower(localPart))
+		}
+	}
+	if localParts == nil {
+		return ""
+	}
+	slices.Sort(localParts)
+	localParts = slices.Compact(localParts)
+	lowered := "lower(" + value + ` COLLATE "C")`
+	if !f.isIndexCondition {
+		return fmt.Sprintf(" OR %s AND split_part(%s, '+', 1) = ANY (%s::text[])", formatTagTest(value), lowered, f.statement.bindArray(localParts))
+	}
+	ranges := make([]string, len(localParts))
+	for index, localPart := range localParts {
+		// The comma follows the plus sign in ASCII.
+		ranges[index] = fmt.Sprintf("%[1]s >= %[2]s::text || '+' AND %[1]s < %[2]s::text || ','", lowered, f.statement.bind(localPart))
+	}
+	return " OR " + formatTagTest(value) + " AND (" + strings.Join(ranges, " OR ") + ")"
+}
+
+// formatTagTest accepts a value that may be a tagged address.
+func formatTagTest(value string) string { return value + ` COLLATE "C" LIKE '%+%'` }
 
 // formatKeywordWordSearch searches the keyword field for the words of predicates as if it were a text. It also accepts an unreadable
 // address, since the words may stand for a pattern of addresses.

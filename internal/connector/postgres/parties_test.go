@@ -43,7 +43,7 @@ func TestIndexesThatCheckPrintsFindARareName(t *testing.T) {
 		_, next, err := conformance.FetchRows(t.Context(), c, conformance.NewRequest(t, c, personQuery))
 		require.NoError(t, err)
 		assert.Equal(t, isScanned, next.Valid, "the first reply is short")
-		conformance.CheckSearches(t, c, map[string]string{personQuery: "1 2 3 4 5 7 10 11 12 13", `recipients:"MÜLLER, Jörg"`: "8"})
+		conformance.CheckSearches(t, c, map[string]string{personQuery: "1 2 3 4 5 7 13 14 15 16", `recipients:"MÜLLER, Jörg"`: "8"})
 	}
 	c := subject.OpenConnector(t).(*connector)
 	checkFirstReply(c, true)
@@ -54,4 +54,32 @@ func TestIndexesThatCheckPrintsFindARareName(t *testing.T) {
 	c = subject.OpenConnector(t).(*connector)
 	assert.Empty(t, c.Diagnose(t.Context(), nil))
 	checkFirstReply(c, false)
+}
+
+func TestIndexFindsATaggedAddressOfALongList(t *testing.T) {
+	f := fixture{testserver.StartPostgres(t)}
+	f.Execute(t, `CREATE TABLE mail (id int PRIMARY KEY, sender text);
+		INSERT INTO mail SELECT id, 'bob' || id % 1000 || '@north.example' FROM generate_series(-300000, -1) AS id;
+		INSERT INTO mail VALUES (1, 'Kim+Legal@south.example'), (2, 'kim+legal@west.example'), (3, 'kim@south.example'); ANALYZE mail`)
+	subject := f.newSubject(t, "table: mail\nid_column: id\nfields: {sender: {type: keyword}}")
+	for _, finding := range subject.OpenConnector(t).(*connector).Diagnose(t.Context(), nil) {
+		if _, definition, _ := strings.Cut(finding.Message, "; create an index "); definition != "" && !strings.Contains(definition, "trgm") {
+			f.Execute(t, "CREATE INDEX "+definition)
+		}
+	}
+	c := subject.OpenConnector(t).(*connector)
+	for _, absentCount := range []int{0, 500} {
+		text := "sender:kim@south.example"
+		for index := range absentCount {
+			text += fmt.Sprintf(",absent%d@north.example", index)
+		}
+		request := conformance.NewRequest(t, c, text)
+		_, next, err := conformance.FetchRows(t.Context(), c, request)
+		require.NoError(t, err)
+		assert.False(t, next.Valid, "the first reply is short")
+		conformance.CheckSearches(t, c, map[string]string{text: "1 3"})
+		count, err := c.CountRows(t.Context(), request.Filter)
+		require.NoError(t, err)
+		assert.True(t, !count.Exact || count.Count == 2, "the exact count is %d", count.Count)
+	}
 }

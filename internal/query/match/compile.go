@@ -241,7 +241,8 @@ func (c *compiler) compileKeywords(predicates []*query.Predicate) node {
 	case predicates[0].Operator == query.OpLogin:
 		compiled.unknownCause, c.hasAddressCondition = causeSeveralReadings, true
 	case hasAddressCondition(predicates):
-		compiled.test, compiled.isAddressCondition = acceptUnreadableAddresses(compiled.test), true
+		compiled.test = acceptTaggedAddresses(acceptUnreadableAddresses(compiled.test), predicates)
+		compiled.isAddressCondition = true
 		c.hasAddressCondition = true
 	}
 	return compiled

@@ -9,12 +9,10 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
-func TestEscapeAndTaggedAddressInAColumnArePossibleMatches(t *testing.T) {
-	knownbug.Run(t, `(?s)zebra misses.*dana@north.example misses`, func(t *testing.T) {
-		for _, scenario := range [][3]string{{"zebra", "text", "ze%62ra"}, {"to:dana@north.example", "to", "dana+legal@north.example"}} {
-			filter := bindToPartySchema(t, query.LatestGrammar, scenario[0])
-			assert.Equal(t, truthUnknown, evaluateValue(t, filter, scenario[1], scenario[2]), "%s misses %s", scenario[0], scenario[2])
-		}
+func TestEscapeInAColumnIsAPossibleMatch(t *testing.T) {
+	knownbug.Run(t, `zebra misses`, func(t *testing.T) {
+		filter := bindToPartySchema(t, query.LatestGrammar, "zebra")
+		assert.Equal(t, truthUnknown, evaluateValue(t, filter, "text", "ze%62ra"), "zebra misses the text")
 	})
 }
 

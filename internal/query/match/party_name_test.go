@@ -43,3 +43,15 @@ func TestNegatedNameIsNotLeftToTheSource(t *testing.T) {
 	pushed, _ := query.Split(filter, func(*query.Predicate) query.Pushdown { return query.PushdownExact }, false)
 	assert.Equal(t, query.KindTrue, pushed.Kind)
 }
+
+func TestTaggedAddressInAColumnIsAPossibleMatch(t *testing.T) {
+	for value, expected := range map[string]truthValue{
+		"dana+legal@north.example": truthUnknown, "Dana <DANA+a+b@north.example>": truthUnknown, "b+c@y.example; dana+@north.example": truthUnknown,
+		"dana+legal@north.example, dana@north.example": truthTrue, "dana+legal@south.example": truthFalse, "bob+dana@north.example": truthFalse,
+	} {
+		for _, text := range []string{"to:dana@north.example", "dana@north.example", "to:(x*, dana@north.example)", `person:d WITH {"d":["dana@north.example"]}`} {
+			assert.Equal(t, expected, evaluateValue(t, bindToPartySchema(t, query.LatestGrammar, text), "to", value), "%s on %s", text, value)
+		}
+	}
+	assert.Equal(t, truthFalse, evaluateValue(t, bindToPartySchema(t, query.Grammar6, "to:dana@north.example"), "to", "dana+legal@north.example"))
+}

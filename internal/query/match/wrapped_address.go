@@ -1,9 +1,13 @@
 package match
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // maxWrappedAddressBytes is above the length of any valid address.
@@ -59,4 +63,21 @@ func appendUnwrapped(wrapped []string, address string) []string {
 		}
 	}
 	return wrapped
+}
+
+var addressTagPattern = regexp.MustCompile(`\+[^@\s,;<>]*@`)
+
+// acceptTaggedAddresses makes test a possible match for a value that satisfies one of predicates with AcceptsTags once its tags are removed.
+func acceptTaggedAddresses(test scalarTest, predicates []*query.Predicate) scalarTest {
+	addresses := slices.DeleteFunc(slices.Clone(predicates), func(predicate *query.Predicate) bool { return !predicate.AcceptsTags || !predicate.IsLenient })
+	if len(addresses) == 0 {
+		return test
+	}
+	getAddressTest := sync.OnceValue(func() scalarTest { return newKeywordTest(addresses, new(normalizer)) })
+	return func(text []byte, buffers *normalizer) truthValue {
+		if result := test(text, buffers); result != truthFalse || bytes.IndexByte(text, '+') < 0 {
+			return result
+		}
+		return min(truthUnknown, getAddressTest()(addressTagPattern.ReplaceAllLiteral(text, []byte("@")), buffers))
+	}
 }

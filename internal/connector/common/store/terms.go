@@ -102,8 +102,20 @@ func FormatKeywordRegexp(predicate *query.Predicate) string {
 	if predicate.Operator == query.OpPrefix {
 		return spelling.ExpandPrefix(predicate.Value).FormatRegexp()
 	}
+	if predicate.AcceptsTags {
+		return FormatTaggedAddressRegexp(predicate.Value)
+	}
 	pattern, _ := spelling.ExpandKeyword(predicate.Value)
 	return pattern.FormatRegexp()
+}
+
+// FormatTaggedAddressRegexp returns an expression for the local part of address, and then either its domain or the first word of a tag.
+// With the domain after a tag, the automaton of a list would track each address.
+func FormatTaggedAddressRegexp(address string) string {
+	index := strings.IndexByte(address, '@')
+	localPart, _ := spelling.ExpandKeyword(address[:index])
+	domain, _ := spelling.ExpandKeyword(address[index:])
+	return localPart.FormatRegexp() + "([+][0-9a-z]*|" + domain.FormatRegexp() + ")"
 }
 
 // ListExactSpellings returns the values that satisfy a keyword equality, with ASCII letters in lower case, or nil if they

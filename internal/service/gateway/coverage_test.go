@@ -46,7 +46,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		reflect.TypeFor[query.Field]():    {carried: "Name Type Pushdown Traits"},
 		reflect.TypeFor[query.Pattern]():  {carried: "Kind Text Operands Distance"},
 		reflect.TypeFor[query.Predicate](): {
-			carried: "Field Type Operator Value Time IsLenient IsLenientAtSource ReadsMarkup IgnoresAccents IsRangeBound Pattern Superset",
+			carried: "Field Type Operator Value Time IsLenient IsLenientAtSource ReadsMarkup IgnoresAccents IsPartyName AcceptsTags IsRangeBound Pattern Superset",
 		},
 	} {
 		var names []string

@@ -74,7 +74,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K33 | One row with a missing, duplicate or over-long id, or a match that cannot be cut to `max_row_bytes`, refuses its whole source until the data is corrected. | Not examined. |
 | K34 | A native source that answers high offsets with 501 or 503 could not be read to its end. Its test is gone; `null_keys` now avoids the probe. | Not examined. |
 | K35 | A capitalized term before a pasted name, as in `Kickback Dana <dana@north.example>`, is read as a part of the name and dropped. A notice says so. | No fix exists, or an attempt failed. |
-| K36 | Escapes, rewritten links and tagged or rewritten addresses (`dana+legal@`) are not matched in a mail's subject or in a field of a database or native source, with no sign. | Subjects are fixed, but not columns. |
+| K36 | Escapes, rewritten links and tagged or rewritten addresses (`dana+legal@`) are not matched in a mail's subject or in a field of a database or native source, with no sign. | Subjects, and tagged addresses in keyword columns, are fixed. |
 | K37 | Text in a PDF font with a wrong but plausible mapping is neither found nor listed. | No fix exists, or an attempt failed. |
 | K39 | Neither found nor listed: a phrase in a wrapped cell of a text table without rules, in a JSON array of fragments, or interrupted in every reading of a PDF; the words of two touching PDF cells. | Ruled tables and split strings are fixed. Further readings would add more false matches than finds. |
 | K40 | Neither found nor listed: a compressed file in a hex dump, touching fields of other record formats, and unreadable base64 below 4 KiB. | Quoted base64, UTF-7, HZ, Punycode, text in dumps and tags inside a word are fixed. |

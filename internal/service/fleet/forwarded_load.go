@@ -10,7 +10,7 @@ import (
 // alone up to about these rates of the whole fleet, which take a tenth of a processor, and above them to its standbys too.
 const (
 	ownerRequestsPerSecond = 400
-	ownerBytesPerSecond    = 40 << 20
+	ownerBytesPerSecond    = 16 << 20
 	// loadTimeConstant is long enough that one of 200 nodes sends 20 reads in it at ownerRequestsPerSecond.
 	loadTimeConstant = 10 * time.Second
 )

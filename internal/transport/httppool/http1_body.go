@@ -20,7 +20,7 @@ func (b *responseBody) Read(buffer []byte) (length int, err error) {
 		length, b.err = b.content.Read(buffer)
 		if b.err != nil {
 			c := b.connection
-			c.bodyDuration, c.hasUnmeasuredReply = time.Since(c.prefixTime), true
+			c.hasUnmeasuredReply = true
 			c.addSample(c.receivedBytes, c.bodyDuration, c.pool.roundTrip.get())
 		}
 	}

@@ -73,7 +73,8 @@ type connection struct {
 	throughput
 	window   sendWindow
 	transfer transfer
-	// bodyDuration is the time from prefixTime to the end of the last response. hasUnmeasuredReply is true until window reflects that response.
+	// bodyDuration is the time in reads of the socket since prefixTime, which leaves out the caller's waits for a processor.
+	// hasUnmeasuredReply is true until window reflects the last response.
 	bodyDuration       time.Duration
 	hasUnmeasuredReply bool
 	// receivedBytes counts the bytes since the start of the response, at prefixTime.
@@ -283,7 +284,7 @@ func (c *connection) readPrefix() error {
 	c.reader.Reset(c)
 	c.readLimit, c.receivedBytes = maxResponseHeaderBytes, 0
 	_, err := c.reader.Peek(1)
-	c.prefixTime = time.Now()
+	c.prefixTime, c.bodyDuration = time.Now(), 0
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.pool.awaitTime.Store(0)
 	}
@@ -304,7 +305,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if c.readLimit <= 0 {
 		return 0, errHeaderTooLarge
 	}
+	startTime := time.Now()
 	length, err := c.socket.Read(buffer)
+	c.bodyDuration += time.Since(startTime)
 	c.readLimit -= int64(length)
 	c.receivedBytes += int64(length)
 	return length, err

@@ -6,3 +6,9 @@ type ConnectionLimiter interface {
 	// called for each request, and must not block.
 	GetConnectionLimit() int
 }
+
+// ConnectionClaimer is implemented by a connector that knows whether a request would have to wait for a distant handshake.
+type ConnectionClaimer interface {
+	// ClaimConnection returns false if it would. After true the caller sends one request at once. It must not block.
+	ClaimConnection() bool
+}

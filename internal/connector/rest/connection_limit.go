@@ -4,3 +4,6 @@ import "github.com/fedsearch/fedsearch/internal/transport/httpsource"
 
 // GetConnectionLimit implements source.ConnectionLimiter.
 func (c *connector) GetConnectionLimit() int { return httpsource.GetCapacity(c.client, c.baseURL) }
+
+// ClaimConnection implements source.ConnectionClaimer.
+func (c *connector) ClaimConnection() bool { return httpsource.ClaimConnection(c.client, c.baseURL) }

@@ -27,9 +27,10 @@ const (
 
 // ShouldForward implements scheduler.Router. This is the whole routing rule: a source with limits or scarce connections is read
 // through its owner. Of the other reads, those whose reply is well within TCP's initial window go directly, and larger ones through
-// the owner, whose windows are open. So does a read that takes a request for each row, and so needs a whole pool.
+// the owner, whose windows are open. So does a read that takes a request for each row, and so needs a whole pool, and a small one
+// that would wait for a handshake here.
 func (s *Source) ShouldForward(call scheduler.Call) bool {
-	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.MinBulkBytes {
+	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.MinBulkBytes && !s.shouldAvoidHandshake(call) {
 		return false
 	}
 	if !call.IsBulk() {
@@ -41,6 +42,12 @@ func (s *Source) ShouldForward(call scheduler.Call) bool {
 	}
 	s.fleet.monitorLatency(nil)
 	return !slices.ContainsFunc(owners, (*link.Peer).IsSelf)
+}
+
+// shouldAvoidHandshake reports whether this node has no idle connection for the small read of call. It is false once the owners have
+// enough load, so that this node's pool then grows.
+func (s *Source) shouldAvoidHandshake(call scheduler.Call) bool {
+	return s.claimer != nil && !s.claimer.ClaimConnection() && !call.IsBulk() && len(s.listActiveOwners(call)) == 1
 }
 
 // listActiveOwners returns the candidates at which call may start. Limits and bulk work need one queue, and so the first owner. No

@@ -30,6 +30,26 @@ func TestSmallReplyGoesDirectlyUnlessTheSourceHasLimits(t *testing.T) {
 	}
 }
 
+// busyPool is a source.ConnectionClaimer without an idle connection.
+type busyPool struct{}
+
+func (busyPool) ClaimConnection() bool { return false }
+
+func TestSmallReplyAvoidsAHandshakeWhileTheOwnerHasLittleLoad(t *testing.T) {
+	nodes := startFleet(t, 4, "")
+	client := nodes[3]
+	client.source.claimer = busyPool{}
+	waitUntil(t, func() bool {
+		require.NoError(t, client.fetchSmallPage())
+		return listRequestCounts(nodes)[0] > 0
+	})
+	client.source.pageLoad.addRead(1000*ownerBytesPerSecond, time.Now())
+	expectedCounts := listRequestCounts(nodes)
+	expectedCounts[3]++
+	require.NoError(t, client.fetchSmallPage())
+	assert.Equal(t, expectedCounts, listRequestCounts(nodes))
+}
+
 func TestFirstOwnerReadsAllLargePagesUnderALowLoad(t *testing.T) {
 	nodes := startFleet(t, 5, "")
 	// A node that is late is passed over, so one round without that is enough.

@@ -29,7 +29,9 @@ type Source struct {
 	placementKey                                   string
 	hasLimits, hasScarceConnections, hasCostlyRows bool
 
-	inner          source.Connector
+	inner source.Connector
+	// claimer is nil unless inner is one.
+	claimer        source.ConnectionClaimer
 	policy         *scheduler.Policy
 	share          *limitShare
 	positionFields []string
@@ -59,6 +61,7 @@ func (f *Fleet) NewSource(settings *config.Source, inputs string, connector sour
 		nameDigest:    computeDigest(layout + " " + settings.Name),
 		inner:         connector, policy: sourcePolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
 	}
+	s.claimer, _ = source.As[source.ConnectionClaimer](connector)
 	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount && holder.GetAccountKey() != "" {
 		s.placementKey = holder.GetAccountKey()
 		s.hasScarceConnections = true

@@ -59,6 +59,9 @@ type http1Pool struct {
 	windowEndTime, redialTime, distrustEndTime, useTime time.Time
 	// handshakeRoundTrip is what the kernel has measured on the newest connection, or 0.
 	handshakeRoundTrip time.Duration
+	// claimCount counts the calls of Client.ClaimConnection whose requests have yet to take a connection. The last was at claimTime.
+	claimCount int
+	claimTime  time.Time
 	// replacementTime is when replaceIdleIfSilent last closed the idle connections.
 	replacementTime time.Time
 }
@@ -87,6 +90,7 @@ func (p *http1Pool) acquire(ctx context.Context, isBulk bool) (*connection, erro
 		p.mutex.Unlock()
 		return nil, ErrClosed
 	}
+	p.claimCount = max(p.claimCount-1, 0)
 	stack, index := &p.idle, len(p.idle)-1
 	if index < 0 {
 		stack, index = &p.fastIdle, 0 // That window is the next to close.

@@ -81,6 +81,12 @@ func (t *Transport) GetCapacity(address *url.URL) int {
 	return client.GetCapacity()
 }
 
+// ClaimConnection is Client.ClaimConnection for the origin of address. Invalid options are left to the request to report.
+func (t *Transport) ClaimConnection(address *url.URL) bool {
+	client, err := t.getClient(url.URL{Scheme: address.Scheme, Host: address.Host})
+	return err != nil || client.ClaimConnection()
+}
+
 func (t *Transport) getClient(origin url.URL) (*Client, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -65,6 +65,12 @@ func GetCapacity(client *http.Client, address *url.URL) int {
 	return defaultMaxConnections
 }
 
+// ClaimConnection is httppool.Client.ClaimConnection for the connections of client to the server at address.
+func ClaimConnection(client *http.Client, address *url.URL) bool {
+	pool, isPool := client.Transport.(interface{ ClaimConnection(*url.URL) bool })
+	return !isPool || pool.ClaimConnection(address)
+}
+
 type authorizingTransport struct {
 	*httppool.Transport
 	authorizer Authorizer

@@ -68,7 +68,7 @@ func (t *Token) measureCatalogReserve() int {
 		switch planned := &t.Plan.Sources[index]; getDefaultRole(planned) {
 		case roleAhead:
 			if planned.IsScanned && t.Plan.RuleRevision != source.RuleRevisionFormat6 {
-				width, tailWidth = width+scanFormWidth, seekableSourceWidth
+				width, tailWidth = width+scanFormWidth, seekableSourceWidth+rowCountWidthWidth
 			}
 			if width += coarseBoundWidth; !planned.OmitsStreamFormat {
 				width += streamFormatWidth

@@ -62,7 +62,7 @@ func (c *stateCodec) codeRoles(state *merge.State) {
 	hasOnlyBound := func(index int) bool { return roles[index] <= roleBehind }
 	forms := c.frontier.scanForms
 	for index := range roles {
-		if hasOnlyBound(index) && c.plan.Sources[index].IsScanned {
+		if c.hasScanForms && hasOnlyBound(index) && c.plan.Sources[index].IsScanned {
 			bitstream.CodeBits(c.Codec, &forms[index], scanFormWidth)
 		}
 	}

@@ -43,6 +43,16 @@ func selectScanForm(current *merge.SourceState, key iterator.Key) (_ scanForm, i
 	return formGapPassed, isKeyStart
 }
 
+// hasScanForms reports whether a source that has only a bound needs another form than formKey.
+func (f *frontier) hasScanForms() bool {
+	for index, form := range f.scanForms {
+		if form != formKey && f.roles[index] <= roleBehind {
+			return true
+		}
+	}
+	return false
+}
+
 // findScanStart returns a key that does not follow the one at which the source at index would start without its continuation.
 func findScanStart(starts *merge.Frontier, index int) iterator.Key {
 	key, _ := starts.GetMinKey(index)

@@ -19,6 +19,8 @@ const (
 	rowCountWidthWidth = 6
 	maxRowCountWidth   = 40
 	endStatusWidth     = 2
+	// scanFormsMarker precedes the width of the row counts if the frontier has scan forms. No payload of format 6 has this width.
+	scanFormsMarker = 1<<rowCountWidthWidth - 1
 	// A spacing is stored as a float32 without its sign, with 6 bits of its exponent and 6 of its mantissa.
 	spacingWidth, spacingShift = 12, 17
 
@@ -34,6 +36,8 @@ type stateCodec struct {
 	level level
 	// hasStreamFormats is true if the state holds merge.SourceState.StreamFormat.
 	hasStreamFormats bool
+	// hasScanForms is true if the state holds frontier.scanForms, which are otherwise all formKey.
+	hasScanForms bool
 	// previousFormat is the stream format of the last source that has one stored.
 	previousFormat source.StreamFormat
 	// rowCountWidth is the width of the greatest row count.
@@ -85,6 +89,7 @@ func (c *stateCodec) hasOwnState(current *merge.SourceState, index int) bool {
 
 // summarizeSources sets the fields of a writer that depend on all sources, and State.OtherRowCount.
 func (c *stateCodec) summarizeSources(state *merge.State) {
+	c.hasScanForms = c.frontier != nil && c.frontier.hasScanForms()
 	for index := range state.Sources {
 		if current := &state.Sources[index]; c.hasOwnState(current, index) {
 			c.rowCountWidth = max(c.rowCountWidth, bits.Len64(uint64(current.RowCount)))
@@ -116,7 +121,7 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 	c.CodeCount(&state.OtherRowCount, maxRowOffset)
 	c.CodeCount(&state.RowOffset, maxRowOffset)
 	c.codeInteger(&state.Turn, len(state.Sources)-1)
-	bitstream.CodeBits(c.Codec, &c.rowCountWidth, rowCountWidthWidth)
+	c.codeRowCountWidth()
 	if c.rowCountWidth > maxRowCountWidth && c.Reader != nil {
 		c.Reader.Fail()
 	}
@@ -137,6 +142,20 @@ func (c *stateCodec) codeWalk(state *merge.State) {
 		bitstream.CodeBits(c.Codec, &state.Pace, merge.PaceWidth)
 	}
 	c.codeInteger(&state.LimitedScanRows, merge.MaxScannedRows)
+}
+
+// codeRowCountWidth writes or reads c.rowCountWidth and c.hasScanForms.
+func (c *stateCodec) codeRowCountWidth() {
+	first := c.rowCountWidth
+	if c.hasScanForms {
+		first = scanFormsMarker
+	}
+	bitstream.CodeBits(c.Codec, &first, rowCountWidthWidth)
+	if c.hasScanForms = first == scanFormsMarker; c.hasScanForms {
+		bitstream.CodeBits(c.Codec, &c.rowCountWidth, rowCountWidthWidth)
+	} else {
+		c.rowCountWidth = first
+	}
 }
 
 // codeStatus writes or reads the first fields of a source, and reports whether it has remaining rows.

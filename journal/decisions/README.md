@@ -38,6 +38,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [imap-one-round-trip](imap-one-round-trip.md) | IMAP: a page in one round trip, many mailboxes, and the CPU of a scan |
 | [imap-refused-folders](imap-refused-folders.md) | A refused folder or mailbox is a row |
 | [imap-round-trips](imap-round-trips.md) | IMAP: one round trip for a bookmark, two for the next page |
+| [interleave-of-deferred-gateway-sources](interleave-of-deferred-gateway-sources.md) | The interleave of deferred sources can differ through a gateway |
 | [intermittent-tests](intermittent-tests.md) | Tests that fail now and then, and the time of the checks |
 | [iterator-interfaces](iterator-interfaces.md) | The interfaces of the iterators and of the site request |
 | [late-pages](late-pages.md) | Late pages of sources that are read directly |

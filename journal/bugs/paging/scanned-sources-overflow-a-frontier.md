@@ -10,7 +10,7 @@
   3. A source that waits for the end of the order is read again there, with `may_repeat`. The next such source keeps its continuation, so that the walk advances.
 
   A source that has consumed nothing starts at its first row. Before, it started at the frontier, and lost a row without a time whose predecessor was deleted.
-- **Cost:** Token format 7 has 3 more bits for each such source. The marks and the listing begin at about 260 sources with a short query.
+- **Cost:** Token format 7 has 3 more bits for each such source, behind a marker that keeps the payloads of format 6 valid (`TestFrontierOfFormat6WithScannedSourcesOpens`). The marks and the listing begin at about 260 sources with a short query.
 - **Open:** In the second form, a deletion can still hide a row without a time. Its proof needs the count and the digest of the consumed rows, which do not fit.
 - **Test:** `TestFrontierHoldsThePositionOfEveryScannedSource`, `TestTimeOrderOverManyScannedSourcesHasEveryRow`, `TestScannedSourceAtAFrontierKeepsARowWithoutATimeWhoseNeighborIsDeleted`,
   `TestScannedSourcesThatRestartAtTheEndOfTheOrderAdvanceByPagesOfOneRow`, and the expected failure `TestScannedSourceAfterARowWithoutATimeKeepsAnotherWhoseNeighborIsDeleted`.

@@ -1,0 +1,49 @@
+package token
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/engine/catalog"
+	"github.com/fedsearch/fedsearch/internal/engine/plan"
+)
+
+// Release 0.7.0 wrote the sample after the first 50 rows of 620 gateway sources without null_keys.
+func TestFrontierOfFormat6WithScannedSourcesOpens(t *testing.T) {
+	file, err := os.Open("testdata/scanned_frontier_v6.json.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	decompressed, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	var sample struct{ Key, Catalog, Token string }
+	require.NoError(t, json.NewDecoder(decompressed).Decode(&sample))
+	ring, err := ParseKeyRing([]byte(sample.Key))
+	require.NoError(t, err)
+	stored, err := catalog.Parse([]byte(sample.Catalog))
+	require.NoError(t, err)
+	var inputs []plan.Input
+	for index := range 620 {
+		inputs = append(inputs, plan.Input{Name: fmt.Sprintf("s%03d", index), Connector: describedSource{}})
+	}
+	directory, err := NewCatalogDirectory(inputs, stored)
+	require.NoError(t, err)
+
+	opened, err := ring.Open(sample.Token, directory)
+	require.NoError(t, err)
+	require.True(t, opened.State.HasFrontier)
+	require.Len(t, opened.State.Sources, len(inputs))
+	var consumedRowCount int64
+	for index, current := range opened.State.Sources {
+		require.True(t, opened.Plan.Sources[index].IsScanned)
+		require.True(t, current.Continuation.Key.HasValue(), "source %d", index)
+		if current.Continuation.Position != "" {
+			consumedRowCount += current.RowCount
+		}
+	}
+	require.Equal(t, int64(50), consumedRowCount)
+}

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
+	"github.com/fedsearch/fedsearch/internal/query/markup"
 )
 
 // Common terms cover every letter of a word such as "Dana". The clauses of this file also require those terms at consecutive positions.
@@ -19,8 +20,10 @@ const (
 
 // splitEvidence lists conditions of which a text satisfies one if it has a word, however that is split, and no term that matches fragmentRegexps.joined.
 type splitEvidence struct {
-	// rarePatterns and rarePrefixes match the word, and each fragment that is not a common term. Any text may follow one of rarePrefixes.
+	// rarePatterns, which are literals, and rarePrefixes match the word and each fragment that is not a common term. Any text may follow one of rarePrefixes.
 	rarePatterns, rarePrefixes []string
+	// referenceTerms matches the references to the letters of the word. Unless it is empty, the terms of markup are evidence too.
+	referenceTerms string
 	// phrases covers the splits into common terms.
 	phrases []string
 	// joinedRegexps match a term that ends with the first fragment, after another word. It is nil if phrases covers those splits.
@@ -106,14 +109,25 @@ func describePattern(pattern spelling.Pattern, headCount int) (text string, head
 
 func formatAlternation(patterns []string) string { return "(" + strings.Join(patterns, "|") + ")" }
 
-// buildClauses returns the conditions of e on path, which must be indexed with positions.
-func (e *splitEvidence) buildClauses(path string) []object {
-	// A union of the two would take several times as long to compile.
-	expressions := []string{formatAlternation(e.rarePrefixes) + anyRegexp}
-	if e.rarePatterns != nil {
-		expressions = append(expressions, formatAlternation(e.rarePatterns))
+func (e *splitEvidence) listRarePatterns() []string {
+	if e.referenceTerms == "" {
+		return e.rarePatterns
 	}
-	clauses := buildRegexpClauses(path, append(expressions, e.joinedRegexps...)...)
+	return slices.Concat(e.rarePatterns, []string{e.referenceTerms, markup.TermExpression})
+}
+
+// buildClauses returns the conditions of e on path, which must be indexed with positions.
+func (e *splitEvidence) buildClauses(path string, keepsFormat6Hits bool) []object {
+	rareTerms := termList{literals: e.rarePatterns}
+	switch markupTerms := listMarkupTerms(); {
+	case keepsFormat6Hits:
+		rareTerms = termList{patterns: e.listRarePatterns()}
+	case e.referenceTerms != "":
+		rareTerms = termList{slices.Concat(e.rarePatterns, markupTerms.literals), slices.Concat([]string{e.referenceTerms}, markupTerms.patterns)}
+	}
+	// A union of the first two would take several times as long to compile.
+	clauses := slices.Concat(buildRegexpClauses(path, formatAlternation(e.rarePrefixes)+anyRegexp), rareTerms.buildClauses(path),
+		buildRegexpClauses(path, e.joinedRegexps...))
 	for _, phrase := range e.phrases {
 		clauses = append(clauses, object{"match_phrase": object{path: object{"query": phrase, "analyzer": "standard"}}})
 	}

@@ -73,6 +73,7 @@ type fragmentRegexps struct {
 	rareLetterCount int
 	// buildEvidence calls buildSplitEvidence.
 	buildEvidence func() *splitEvidence
+	shape         fragmentShape
 }
 
 // buildFragmentRegexps returns nil if an expression would be too long.
@@ -84,22 +85,28 @@ func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup bool) *fragm
 	if isPrefix || len(pattern) > maxFragmentSegments {
 		pattern, end = pattern[:min(len(pattern), maxFragmentSegments)], anyRegexp
 	}
-	atoms := make([]string, len(pattern))
 	indexes, rareLetterCount := selectCoveredLetters(pattern, end == anyRegexp)
 	hasRareLetters := rareLetterCount >= minCoveredLetters && !hasDigit(word)
 	if hasRareLetters {
 		indexes = indexes[:min(rareLetterCount, maxRareLetters)]
 	}
-	for index, segment := range pattern {
-		atoms[index] = formatFragmentAtom(segment)
+	shape := fragmentShape{
+		segments: pattern, coveredIndexes: indexes, end: end, loneCount: len(pattern), loneEnd: wordEndRegexp,
+		referenceEnd: formatReferenceEnd(word, end), readsMarkup: readsMarkup, needsSemicolonTerms: readsMarkup && hasDigit(word),
 	}
+	for _, segment := range pattern {
+		shape.atoms = append(shape.atoms, newFragmentAtom(segment))
+	}
+	atoms := formatAtoms(shape.atoms)
 	first := slices.Min(indexes)
 	joined := strings.Join(atoms[:first], "") + formatPrefixes(atoms[first:], "")
 	result := &fragmentRegexps{joined: joinedStart + joined + end, joinedStart: joinedStart, rareLetterCount: rareLetterCount}
 	lone := joined + end
 	if loneCount := min(max(maxLoneSegments, first+1), len(atoms)); loneCount >= maxLoneSegments || end == anyRegexp {
 		lone = strings.Join(atoms[:first], "") + formatPrefixes(atoms[first:loneCount], anyRegexp) + "_?"
+		shape.loneCount, shape.loneEnd = loneCount, anyRegexp
 	}
+	result.shape = shape
 	result.lone = []string{joinedStart + lone}
 	result.start, result.head = formatPrefixes(atoms, end), formatPrefixes(atoms[:first], "")
 	buildEvidence := buildSplitEvidence
@@ -115,11 +122,7 @@ func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup bool) *fragm
 		return buildEvidence(word, isPrefix, first, result.head)
 	}
 	for slot, index := range indexes {
-		head := ""
-		for _, atom := range atoms[:index] {
-			head = "(" + head + atom + ")?"
-		}
-		result.covering = append(result.covering, head+formatPrefixes(atoms[index:], end))
+		result.covering = append(result.covering, formatSuffixes(atoms[:index])+formatPrefixes(atoms[index:], end))
 		if readsMarkup {
 			result.covering[slot] = formatMarkupFragment(result.covering[slot], word, pattern[index], end)
 		}
@@ -136,6 +139,14 @@ func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup bool) *fragm
 // formatPrefixes returns an expression for each sequence of the first atoms. end follows the complete one.
 func formatPrefixes(atoms []string, end string) string {
 	return strings.Join(atoms, "(") + end + strings.Repeat(")?", max(len(atoms)-1, 0))
+}
+
+// formatSuffixes returns an expression for each sequence of the last atoms, and for none.
+func formatSuffixes(atoms []string) (expression string) {
+	for _, atom := range atoms {
+		expression = "(" + expression + atom + ")?"
+	}
+	return expression
 }
 
 func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
@@ -174,21 +185,15 @@ func selectCoveredLetters(pattern spelling.Pattern, isOpenEnded bool) (indexes [
 	return indexes[:min(len(indexes), maxCoveredLetters)], len(rareLetters)
 }
 
-// formatFragmentAtom returns an expression for each spelling of segment, and for each part of one.
-func formatFragmentAtom(segment []string) string {
+// newFragmentAtom returns the atom for each spelling of segment, and for each part of one.
+func newFragmentAtom(segment []string) fragmentAtom {
 	characters := []rune(strings.Join(segment, ""))
-	repetition := ""
-	if len(characters) > len(segment) {
-		repetition = "+"
-	}
+	isRepeated := len(characters) > len(segment)
 	if slices.Contains(characters, 'i') {
 		characters = append(characters, 'ı') // The analyzer turns İ into i.
 	}
 	slices.Sort(characters)
-	if characters = slices.Compact(characters); len(characters) == 1 {
-		return string(characters) + repetition
-	}
-	return "[" + string(characters) + "]" + repetition
+	return fragmentAtom{characters: string(slices.Compact(characters)), isRepeated: isRepeated}
 }
 
 // countLenientWords returns an upper bound of the words of filter whose fragments are searched.
@@ -242,12 +247,12 @@ func (b *queryBuilder) buildFragmentClauses(path string, words []*fragmentRegexp
 		start := formatAlternation(startsByHead[head])
 		if head != "" && needsStartScan[head] && b.fragmentScanCount < maxStartScans && len(start) <= maxRegexpLength {
 			b.fragmentScanCount++
-			starts := []string{start, wordByHead[head].joinedStart + head}
+			starts := buildRegexpClauses(path, start, wordByHead[head].joinedStart+head)
 			if wordByHead[head].afterReference != nil {
-				starts = append(starts, markup.UnterminatedSeparatorExpression+head)
+				starts = append(starts, b.buildAfterReferenceClauses(path, head)...)
 			}
 			regexpCount += len(starts)
-			required = append(required, buildOr(buildRegexpClauses(path, starts...)...))
+			required = append(required, buildOr(starts...))
 		}
 		clauses = append(clauses, buildAnd(required))
 	}
@@ -274,6 +279,6 @@ func (b *queryBuilder) buildSeparateClause(path string, word *fragmentRegexps, l
 	if evidence == nil || slices.Contains(b.mapping.pathsWithoutPositions, path) {
 		return buildAnd(required), len(required)
 	}
-	alternatives := evidence.buildClauses(path)
+	alternatives := evidence.buildClauses(path, b.keepsFormat6Hits)
 	return buildAnd(append(required, buildOr(alternatives...))), len(required) + len(alternatives)
 }

@@ -22,6 +22,9 @@ import (
 // afterReferenceRegexp matches a numeric reference at the start of a term that continues with a digit.
 const afterReferenceRegexp = "([0-9]+|x[0-9a-f]+);"
 
+// markupFragmentStartRegexp matches the markup that can precede a fragment in its term.
+const markupFragmentStartRegexp = "(_|" + markup.UnterminatedFragmentExpression + ")?"
+
 // maxCodesPerPattern keeps a list of numeric references within maxRegexpLength.
 const maxCodesPerPattern = 50
 
@@ -29,14 +32,19 @@ func hasDigit(word spelling.Word) bool { return strings.ContainsAny(word.Canonic
 
 // formatMarkupFragment widens fragmentRegexp, which matches the terms that cover segment of word. end matches what may follow the word.
 func formatMarkupFragment(fragmentRegexp string, word spelling.Word, segment []string, end string) string {
-	start, references := "(_|"+markup.UnterminatedFragmentExpression+")?", formatReferenceTerms(segment)
+	start := markupFragmentStartRegexp
 	if hasDigit(word) {
 		start = "(_|" + markup.UnterminatedFragmentExpression + "|" + afterReferenceRegexp + ")?"
 	}
+	return formatAlternation([]string{start + fragmentRegexp + "_?", formatReferenceTerms(segment) + formatReferenceEnd(word, end)})
+}
+
+// formatReferenceEnd returns an expression for what may follow a reference to a letter of word in its term.
+func formatReferenceEnd(word spelling.Word, end string) string {
 	if hasDigit(word) || end == anyRegexp || !isASCII(word.Canonical) {
-		references += "(;.*)?"
+		return "(;.*)?"
 	}
-	return formatAlternation([]string{start + fragmentRegexp + "_?", references})
+	return ""
 }
 
 // formatReferenceTerms returns an expression for the terms of the references to the characters of segment.
@@ -84,7 +92,7 @@ func listAfterReferenceRegexps(fragment string, atoms []string, end string) []st
 
 // listUnterminatedRegexps returns expressions for the terms in which a reference without its semicolon stands inside a word of predicates, and
 // is joined with what follows. Each starts with that reference, so none takes a scan of the term dictionary.
-func listUnterminatedRegexps(predicates []*query.Predicate) (expressions []string) {
+func listUnterminatedRegexps(predicates []*query.Predicate, keepsFormat6Hits bool) (expressions []string) {
 	var characters []rune
 	hasPrefix := false
 	for _, predicate := range predicates {
@@ -121,17 +129,22 @@ func listUnterminatedRegexps(predicates []*query.Predicate) (expressions []strin
 	nameTerms, _ := listReferenceTerms(names, nil)
 	// After a letter, the analyzer keeps some punctuation in the term too.
 	const punctuation = "'.:"
-	var patterns []string
+	// The hexadecimal codes have expressions of their own, because two small automata compile faster than their union.
+	var hexadecimal []string
+	const maxLength = maxRegexpLength - len("()"+anyRegexp)
 	for _, name := range nameTerms {
-		patterns = append(patterns, name+".")
+		expressions = appendAlternative(expressions, name+".", maxLength)
 	}
 	for chunk := range slices.Chunk(append(codes, []rune(markup.UnterminatedInvisibles)...), maxCodesPerPattern) {
 		_, numbers := listReferenceTerms(nil, chunk)
-		patterns = append(patterns, numbers[0]+"["+letters+otherCharacters+"]", numbers[1]+"[g-z"+punctuation+otherCharacters+"]")
+		expressions = appendAlternative(expressions, numbers[0]+"["+letters+otherCharacters+"]", maxLength)
+		target := &hexadecimal
+		if keepsFormat6Hits { // The number of clauses decides whether a long list is pushed.
+			target = &expressions
+		}
+		*target = appendAlternative(*target, numbers[1]+"[g-z"+punctuation+otherCharacters+"]", maxLength)
 	}
-	for _, pattern := range patterns {
-		expressions = appendAlternative(expressions, pattern, maxRegexpLength-len("()"+anyRegexp))
-	}
+	expressions = append(expressions, hexadecimal...)
 	for index, expression := range expressions {
 		expressions[index] = "(" + expression + ")" + anyRegexp
 	}
@@ -151,12 +164,12 @@ func buildMarkupEvidence(word spelling.Word, isPrefix bool, headCount int, headR
 		}
 		return hasLongFragment
 	})
-	evidence.rarePatterns = append(evidence.rarePatterns, formatReferenceTerms(slices.Concat(word.Pattern...)), markup.TermExpression)
+	evidence.referenceTerms = formatReferenceTerms(slices.Concat(word.Pattern...))
 	evidence.rarePrefixes = append(evidence.rarePrefixes, "["+word.Canonical+"]*_", markup.UnterminatedFragmentExpression, markup.TermPrefixExpression)
 	if evidence.joinedRegexps != nil {
 		evidence.joinedRegexps = append(evidence.joinedRegexps, markup.UnterminatedSeparatorExpression+headRegexp)
 	}
-	if len(formatAlternation(evidence.rarePatterns)) > maxRegexpLength {
+	if len(formatAlternation(evidence.listRarePatterns())) > maxRegexpLength {
 		return nil
 	}
 	return evidence

@@ -127,8 +127,17 @@ func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicat
 	for index, predicate := range predicates {
 		terms[index] = listTermRegexps(predicate, b.fragmentsByRegexp)
 	}
+	expressions := listUnterminatedRegexps(predicates, b.keepsFormat6Hits)
+	for _, expression := range slices.Concat(terms...) {
+		if word := b.fragmentsByRegexp[expression]; word != nil && !b.keepsFormat6Hits {
+			word.applyCompactForms()
+			if word.shape.needsSemicolonTerms && !slices.Contains(expressions, semicolonTermRegexp) {
+				expressions = append(expressions, semicolonTermRegexp)
+			}
+		}
+	}
 	clause := b.buildTermsClause(path, terms, store.IsAnyLenient(predicates))
-	if expressions := listUnterminatedRegexps(predicates); clause != nil && expressions != nil {
+	if clause != nil && expressions != nil {
 		return buildOr(append(buildRegexpClauses(path, expressions...), clause)...)
 	}
 	return clause

@@ -10,7 +10,9 @@ import (
 const (
 	// A source gets its fallback reads early if minFallbackShare of its recent resumes have needed one. The counts start
 	// with priorResumeCount resumes, and are halved at maxResumeCount.
-	minFallbackShare, priorResumeCount, maxResumeCount = 0.015, 8, 512
+	minFallbackShare, priorResumeCount, maxResumeCount = 0.01, 8, 512
+	// needUnit is the value of one resume in fallbackHistory.neededCounts.
+	needUnit = 4
 	// maxHiddenLatencyShare is the share of the slowest source's latency up to which two round trips to another delay no page much.
 	maxHiddenLatencyShare = 0.55
 )
@@ -29,7 +31,7 @@ type fallbackPolicy struct {
 
 func (p fallbackPolicy) SendsEarly(cause iterator.FallbackCause) bool {
 	history := &p.source.fallbacks
-	if float64(history.neededCounts[cause].Load()) < minFallbackShare*float64(history.resumeCount.Load()+priorResumeCount) {
+	if float64(history.neededCounts[cause].Load())/needUnit < minFallbackShare*float64(history.resumeCount.Load()+priorResumeCount) {
 		return false
 	}
 	var maxLatency time.Duration
@@ -44,7 +46,7 @@ func (p fallbackPolicy) SendsEarly(cause iterator.FallbackCause) bool {
 func (p fallbackPolicy) RecordOutcome(cause iterator.FallbackCause) {
 	history := &p.source.fallbacks
 	if cause < iterator.FallbackCauseCount {
-		history.neededCounts[cause].Add(1)
+		p.RecordNeed(cause, 1)
 	}
 	if history.resumeCount.Add(1) != maxResumeCount {
 		return
@@ -53,4 +55,8 @@ func (p fallbackPolicy) RecordOutcome(cause iterator.FallbackCause) {
 	for index := range history.neededCounts {
 		history.neededCounts[index].Store(history.neededCounts[index].Load() / 2)
 	}
+}
+
+func (p fallbackPolicy) RecordNeed(cause iterator.FallbackCause, weight float64) {
+	p.source.fallbacks.neededCounts[cause].Add(int32(weight * needUnit))
 }

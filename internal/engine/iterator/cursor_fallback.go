@@ -1,14 +1,15 @@
 package iterator
 
-import "github.com/fedsearch/fedsearch/internal/source"
+import (
+	"slices"
 
-// The first read of a resume can fail in two ways that the token cannot foresee: deletions have shifted an offset, or a
-// range has a short reply. In both cases the second read, the fallback, is known in advance. A node that has often
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// The first read of a resume can fail in ways that the token cannot foresee: deletions or insertions have shifted its
+// cursor, or its reply is short. In each case the next read, the fallback, is known in advance. A node that has often
 // needed it at a source sends it beside the first. Its reply is used only where the reader would have asked for it,
 // so no batch depends on that choice. journal/decisions/late-pages.md has the measurements.
-
-// minFallbackFactor is the least ratio between the limits of a fallback and of the read that it repeats.
-const minFallbackFactor = 2
 
 // FallbackCause says why a first read does not suffice.
 type FallbackCause int
@@ -17,7 +18,10 @@ type FallbackCause int
 const (
 	CauseShift FallbackCause = iota
 	CauseShortReply
-	// FallbackCauseCount is their number, and stands for neither.
+	// CauseMissingRows stands for insertions before the position, and for a reply that is too short although its limit
+	// allowed for a short reply.
+	CauseMissingRows
+	// FallbackCauseCount is their number, and stands for none.
 	FallbackCauseCount
 )
 
@@ -27,6 +31,8 @@ type FallbackPolicy interface {
 	SendsEarly(cause FallbackCause) bool
 	// RecordOutcome is called once the first reply has shown which fallback is needed.
 	RecordOutcome(cause FallbackCause)
+	// RecordNeed adds weight, which is at most 1, to the resumes that have needed the fallback for cause.
+	RecordNeed(cause FallbackCause, weight float64)
 }
 
 // fallbacks is the state of the fallback reads of a cursorReader.
@@ -36,18 +42,32 @@ type fallbacks struct {
 	isSent [FallbackCauseCount]bool
 	// isPlanned is true from the first read on, and isOpen until the policy knows its outcome.
 	isPlanned, isOpen bool
+	// longest is the read for CauseMissingRows, also once it has left reads.
+	longest *pendingRead
+	// repeatedRowCount is the length of the reply that the next read repeats with a greater limit, or zero.
+	repeatedRowCount int
+}
+
+// getFallbackPolicy returns nil if no fallback can be sent early.
+func (r *cursorReader) getFallbackPolicy() FallbackPolicy {
+	if r.contract.GetMaxParallelReads() == 1 {
+		return nil
+	}
+	return r.contract.FallbackPolicy
 }
 
 // planFallbacks prepares the fallbacks of head, if that is the first read of a resume.
 func (r *cursorReader) planFallbacks(head *pendingRead) {
-	planned, policy := &r.fallbacks, r.contract.FallbackPolicy
+	planned, policy := &r.fallbacks, r.getFallbackPolicy()
 	isFirst := !planned.isPlanned
 	planned.isPlanned = true
 	if !isFirst || !r.needed.canFallBack || r.hint.isStalled() || r.hint.next.Valid || len(r.readAhead) > 0 {
 		return
 	}
-	planned.reads[CauseShift], planned.reads[CauseShortReply] = r.planShiftedRead(), r.planLongerRead(head)
-	planned.isOpen = policy != nil && r.contract.GetMaxParallelReads() > 1
+	longer := r.planLongerRead(head, widenForShortReplies(r.needed.missingRows))
+	planned.longest = r.planLongestRead(head, longer)
+	planned.reads = [...]*pendingRead{CauseShift: r.planShiftedRead(), CauseShortReply: longer, CauseMissingRows: planned.longest}
+	planned.isOpen = policy != nil
 	for cause, read := range planned.reads {
 		if read != nil {
 			read.IsFallback = true
@@ -72,54 +92,36 @@ func (r *cursorReader) planShiftedRead() *pendingRead {
 	return read
 }
 
-// planLongerRead returns head with the limit that a short reply leads to, or nil if that is not much greater.
-func (r *cursorReader) planLongerRead(head *pendingRead) *pendingRead {
-	limit := r.clampLimit(int64(head.FirstNewIndex) + widenForShortReplies(r.needed.missingRows))
-	if limit < minFallbackFactor*head.Limit || r.contract.HasStableCursors() || !r.proof.hasStableOrder() {
-		return nil
-	}
-	read := &pendingRead{Read: head.Read}
-	read.Limit = limit
-	return read
-}
-
-// selectFallback drops all fallbacks but that for cause, which the first reply has shown.
+// selectFallback drops all fallbacks but that for cause, which the first reply has shown. The one for CauseMissingRows
+// may follow that for CauseShortReply.
 func (r *cursorReader) selectFallback(cause FallbackCause) {
 	if r.fallbacks.isOpen {
-		r.contract.FallbackPolicy.RecordOutcome(cause)
+		recorded := cause
+		if cause == CauseMissingRows { // learnFromRepeat counts it if it brings more rows.
+			recorded = FallbackCauseCount
+		}
+		r.contract.FallbackPolicy.RecordOutcome(recorded)
 	}
 	r.fallbacks.isOpen = false
 	for other := range FallbackCauseCount {
-		if other != cause {
+		if other != cause && (cause != CauseShortReply || other != CauseMissingRows) {
 			r.fallbacks.reads[other] = nil
 		}
 	}
 }
 
-// repeatShortRead makes the fallback the next read if it repeats read, whose reply is short and ends the buffer. All
-// rows of that are consumed.
-func (r *cursorReader) repeatShortRead(read *pendingRead) (isRepeated bool) {
-	longer, reply := r.fallbacks.reads[CauseShortReply], read.reply
-	if len(reply.Rows) >= reply.Limit || !reply.NextCursor.Valid || r.contract.HasStableCursors() {
-		return false
-	}
-	if r.selectFallback(CauseShortReply); longer == nil || longer.Cursor != read.Cursor || len(r.buffer.rows) != len(reply.Rows) {
-		return false
-	}
-	r.hint = cursorHint{
-		from: r.hint.from, cursor: read.Cursor, index: r.contract.getRowIndex(read.Cursor), skip: int64(len(reply.Rows)),
-		estimates: r.hint.estimates,
-	}
-	return true
-}
-
-// takeFallback returns the fallback that starts where head does, or else head. It drops the others.
+// takeFallback returns the first fallback that starts where head does, or else head. It drops those that cannot follow.
 func (r *cursorReader) takeFallback(head *pendingRead) *pendingRead {
-	for _, read := range r.fallbacks.reads {
-		if read != nil && read.StartKey == head.StartKey && read.EndKey == head.EndKey && read.Cursor == head.Cursor {
-			head = read
-		}
+	reads := &r.fallbacks.reads
+	cause := slices.IndexFunc(reads[:], func(read *pendingRead) bool {
+		return read != nil && read.StartKey == head.StartKey && read.EndKey == head.EndKey && read.Cursor == head.Cursor
+	})
+	if cause >= 0 {
+		head = reads[cause]
 	}
-	clear(r.fallbacks.reads[:])
+	longest := reads[CauseMissingRows]
+	if clear(reads[:]); cause == int(CauseShortReply) {
+		reads[CauseMissingRows] = longest
+	}
 	return head
 }

@@ -55,6 +55,8 @@ type cursorHint struct {
 type cursorEstimates struct {
 	// shortReplyCountdown is positive while a short reply is remembered.
 	shortReplyCountdown int64
+	// hasReplyCap is true if a greater limit has not lengthened a short reply, and no reply has been full since.
+	hasReplyCap bool
 	// earlyMargin and lateMargin are the numbers of further rows that a request reads before the position and after its
 	// demand, because deletions and insertions have shifted the cursors.
 	earlyMargin, lateMargin int64
@@ -66,6 +68,17 @@ type cursorEstimates struct {
 func (e cursorEstimates) withoutCursors() cursorEstimates {
 	e.pageEnd.cursor, e.following = source.Cursor{}, followingReply{}
 	return e
+}
+
+// codeShortReplies writes or reads shortReplyCountdown and hasReplyCap as one count.
+func (e *cursorEstimates) codeShortReplies(codec *bitstream.Codec) {
+	const capBit = shortReplyMemory + 1
+	count := e.shortReplyCountdown
+	if e.hasReplyCap {
+		count += capBit
+	}
+	codec.CodeCount(&count, capBit+shortReplyMemory)
+	e.shortReplyCountdown, e.hasReplyCap = count%capBit, count >= capBit
 }
 
 // stall finds a cycle, with Brent's algorithm, in the replies since the last new row.
@@ -258,7 +271,7 @@ func decodeStoredHint(encoded string, key Key) *storedHint {
 // code writes or reads s for a position with key.
 func (s *storedHint) code(codec *bitstream.Codec, key Key) {
 	if estimates := &s.estimates; codec.CodeFlag(*estimates != cursorEstimates{}) {
-		codec.CodeCount(&estimates.shortReplyCountdown, shortReplyMemory)
+		estimates.codeShortReplies(codec)
 		codec.CodeCount(&estimates.earlyMargin, maxRowIndex)
 		codec.CodeCount(&estimates.lateMargin, maxRowIndex)
 		estimates.pageEnd.code(codec)

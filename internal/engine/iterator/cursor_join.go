@@ -95,7 +95,7 @@ func (r *cursorReader) overlapNextReply() bool {
 	attempts.overlappedSkip = hint.skip
 	r.closeBuffer()
 	if passedCount <= 0 || r.contract.IsAddressable() {
-		r.needed.missingRows = max(r.needed.missingRows, maxWidenedRows)
+		r.needed.missingRows = max(r.needed.missingRows, r.getLengthenedRows())
 		r.startRead()
 		return true
 	}
@@ -139,8 +139,19 @@ func (r *cursorReader) canLengthenReply() bool {
 	if hasSpace := r.hint.skip < r.getMaxLimit(); !hasSpace || last == nil {
 		return hasSpace
 	}
-	return last.reply.Limit < r.clampLimit(maxWidenedRows) ||
-		last.Cursor != r.hint.cursor && len(last.reply.Rows) == last.reply.Limit
+	rowCount := len(last.reply.Rows)
+	return last.reply.Limit < r.clampLimit(r.getLengthenedRows()) ||
+		last.Cursor != r.hint.cursor && (rowCount == last.reply.Limit || r.hint.skip < int64(rowCount))
+}
+
+// getLengthenedRows returns the number of new rows to ask for when a reply without any is repeated. Every other way past
+// such a reply takes at least two further round trips.
+func (r *cursorReader) getLengthenedRows() int64 {
+	if last := r.attempts.lastRead; last == nil || last.reply.Limit < maxWidenedRows || last.reply.Limit < last.Limit ||
+		r.hint.estimates.hasReplyCap {
+		return maxWidenedRows
+	}
+	return r.getMaxLimit()
 }
 
 // repeatReplyStart sends the second read of the first rows of the reply of read, unless that was done.

@@ -99,7 +99,7 @@ func (r *cursorReader) isKnownJoin(read *pendingRead, first int) bool {
 // trimPageEnd drops the cursor of the next page from h, unless remainingRows rows of this one are left for about two
 // resumes that consume consumedRows each.
 func (h *cursorHint) trimPageEnd(remainingRows, consumedRows int) {
-	if remainingRows == 0 || remainingRows >= 2*max(consumedRows, minPageEndDistance) {
+	if remainingRows == 0 || remainingRows >= 3*max(consumedRows, minPageEndDistance) {
 		h.estimates.pageEnd.cursor = source.Cursor{}
 	}
 }

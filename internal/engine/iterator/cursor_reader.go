@@ -237,6 +237,7 @@ func (r *cursorReader) useReply(read *pendingRead) (*Batch, error) {
 		return r.recoverFrom(reply.Err)
 	}
 	r.learnReplySize(read)
+	r.learnFromRepeat(read)
 	if len(reply.Rows) == 0 && reply.NextCursor.Valid {
 		r.cancel(read)
 		return r.skipEmptyReply(reply)
@@ -275,6 +276,9 @@ func (r *cursorReader) locate(read *pendingRead) (*Batch, error) {
 		return r.recoverFromContradiction(toSourceError(err))
 	}
 	switch {
+	case found.outcome == outcomeAhead && r.selectLongerRead(read, 0):
+		r.closeBuffer()
+		return restart()
 	case found.outcome == outcomeAhead:
 		r.proof = located
 		return r.passReply(read, found)
@@ -378,7 +382,7 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 	}
 	batch.IsShort = len(reply.Rows) < reply.Limit && reply.NextCursor.Valid
 	isReplyEnd := end == len(rows) && found.end == 0
-	if batch.IsLast = isReplyEnd && !reply.NextCursor.Valid; !isReplyEnd || !r.repeatShortRead(read) {
+	if batch.IsLast = isReplyEnd && !reply.NextCursor.Valid; !isReplyEnd || !r.repeatShortRead(read, end-found.cut) {
 		if r.selectFallback(FallbackCauseCount); isReplyEnd {
 			r.passReplyEnd(read, end > found.cut)
 		}

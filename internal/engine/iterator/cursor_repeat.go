@@ -238,6 +238,10 @@ func (r *cursorReader) learnSuccessor(delivered *pendingRead, batch *Batch, resu
 			!isCursorFailure(failure) { // The next batch replaces such a cursor.
 			return nil, failure
 		}
+		if read.IsFallback {
+			r.learnFromRepeat(read)
+			clear(r.fallbacks.reads[:])
+		}
 		rows, anchor := read.reply.Rows, &resumer.rows[rowCount-1]
 		switch {
 		// A shift, a loop or another order of ties may have put a consumed row there.
@@ -256,6 +260,8 @@ func (r *cursorReader) learnSuccessor(delivered *pendingRead, batch *Batch, resu
 func (r *cursorReader) planSuccessorRead(delivered *pendingRead, rowCount int) (_ *pendingRead, cut int) {
 	hint := r.hint
 	switch {
+	case r.fallbacks.repeatedRowCount > 0:
+		return r.takeFallback(delivered), int(hint.skip)
 	case hint.next.Valid && delivered.neighbor != nil && rowCount == len(delivered.reply.Rows):
 		return delivered.neighbor, 0
 	case hint.next.Valid:

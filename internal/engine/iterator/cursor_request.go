@@ -57,7 +57,7 @@ func (r *cursorReader) spansReplies() bool {
 // startRead plans the read that goes on from the hint.
 func (r *cursorReader) startRead() {
 	hint := &r.hint
-	repeatsRead := r.fallbacks.reads[CauseShortReply] != nil
+	repeatsRead := r.fallbacks.repeatedRowCount > 0
 	if r.contract.IsAddressable() && !hint.isStalled() && !hint.next.Valid && !repeatsRead {
 		// Every insertion or deletion before an offset shifts it, and only the last consumed rows can show this.
 		index := hint.index + hint.skip - r.proof.countOverlapRows() - r.getAddressMargin()
@@ -181,7 +181,7 @@ func (r *cursorReader) planRead(hint *cursorHint, missingRows int64) *pendingRea
 
 // widenRequest returns the number of new rows to ask for in order to get missingRows.
 func (r *cursorReader) widenRequest(missingRows int64) int64 {
-	if r.hint.estimates.shortReplyCountdown > 0 {
+	if r.hint.estimates.shortReplyCountdown > 0 || r.hint.stall.length > 0 {
 		missingRows = widenForShortReplies(missingRows)
 	}
 	if r.contract.HasTightQuota && r.contract.IsFiltered {
@@ -355,18 +355,19 @@ func (r *cursorReader) learnReplySize(read *pendingRead) {
 	}
 	if retainedCount < read.Limit {
 		r.maxNewRows = int64(max((retainedCount-read.FirstNewIndex)*3/4, 1))
-	} else if r.maxNewRows > 0 {
-		byteCount := 0
-		for index := range reply.Matches {
-			byteCount += len(reply.Matches[index].Fields)
-		}
-		if byteCount < smallReplyBytes {
-			r.maxNewRows *= 2
-		}
+	} else if r.maxNewRows > 0 && countMatchBytes(reply) < smallReplyBytes {
+		r.maxNewRows *= 2
 	}
 	if r.maxNewRows >= r.getMaxLimit() {
 		r.maxNewRows = 0
 	}
+}
+
+func countMatchBytes(reply *Reply) (byteCount int) {
+	for index := range reply.Matches {
+		byteCount += len(reply.Matches[index].Fields)
+	}
+	return byteCount
 }
 
 // learnShift adapts the margins to the position, which was found after cut rows of the buffer. Otherwise a source that

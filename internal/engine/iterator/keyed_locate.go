@@ -41,11 +41,12 @@ func (p *keyedProof) findCut(rows *window, wasOrdered bool) (location, error) {
 		return missed, source.Errorf(api.SourceCursorLoop,
 			"the cursor of the last consumed row leads to a row that sorts before it; none was delivered again")
 	}
-	hadTies, run := p.tieCount > 0, p.findRun(rows)
+	before, run := p.keyedPosition, p.findRun(rows)
 	found, err := run.locate(wasOrdered)
 	// Either the remaining rows and the anchor were deleted, or the cursor is wrong. A search tells which.
-	endsWithoutAnchor := found.outcome == outcomeFound && found.cut == len(rows.rows) && hadTies && !found.hasAnchor
+	endsWithoutAnchor := found.outcome == outcomeFound && found.cut == len(rows.rows) && before.tieCount > 0 && !found.hasAnchor
 	if err == nil && endsWithoutAnchor && rows.start == startUnknown && !rows.isWholeSearch {
+		p.keyedPosition = before // The search still needs the anchor.
 		return missed, nil
 	}
 	return found, err

@@ -198,6 +198,7 @@ func (s *siteStream) hasReachedLimit() bool {
 
 func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	defer s.Release(batch.ByteCount)
+	s.trimSurplus(batch)
 	frame := s.reply.request.NewBatchFrame(s.index, batch)
 	frame.StreamFormat, frame.Batch.ByteCount = s.getReplyFormat(), 0
 	if s.asked.NeedsAcceptedFormats && s.isFormatChecked {

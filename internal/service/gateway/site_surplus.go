@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/scheduler"
+)
+
+// A source with fixed pages, or one whose replies are often short, sends many more rows than a turn of the interleave takes. Those
+// beyond the demand and the goal are the surplus. journal/decisions/costly-sources.md has the measurements.
+
+// maxSurplusBytes bounds the surplus matches that a stream sends, give or take a row. They save a second site request if a forecast
+// was slightly too low.
+const maxSurplusBytes = 12 << 10
+
+// trimSurplus ends batch after the match with which its surplus exceeds maxSurplusBytes. The stream has then served its demand and its
+// goal, so it ends without a further batch of its reader.
+func (s *siteStream) trimSurplus(batch *iterator.Batch) {
+	asked := s.asked
+	// An export consumes every row. With a goal by key, the keys of the surplus give the next horizon, and its content is withheld.
+	if asked.Class == scheduler.ClassBackground || asked.OmitsContent || len(asked.Locators) > 0 || asked.Demand.Goal.IsByKey {
+		return
+	}
+	progress, surplusBytes := s.sent, 0
+	for index := range len(batch.Matches) - 1 {
+		match := &batch.Matches[index]
+		progress.RowCount, progress.MatchCount = s.sent.RowCount+int64(match.Index), s.sent.MatchCount+int64(index)
+		if progress.CountMissingRows(&s.demand) > 0 || progress.MatchCount < asked.Demand.Goal.MatchCount {
+			continue
+		}
+		switch surplusBytes += len(match.Fields); {
+		case surplusBytes <= maxSurplusBytes:
+		case !asked.HasOrderedKeys():
+			truncateBatch(batch, index+1, s.sent.LowerBound)
+			return
+		case !match.LacksKey: // The key of any other match may exceed those of later rows.
+			truncateBatch(batch, index+1, match.Key)
+			return
+		}
+	}
+}
+
+// truncateBatch ends batch directly after its first matchCount matches, where its Resumer has a checkpoint.
+func truncateBatch(batch *iterator.Batch, matchCount int, lowerBound iterator.Key) {
+	batch.Matches = batch.Matches[:matchCount]
+	batch.RowCount = batch.Matches[matchCount-1].Index + 1
+	if end := slices.IndexFunc(batch.UnreadRows, func(row iterator.UnreadRow) bool { return row.Index >= batch.RowCount }); end >= 0 {
+		batch.UnreadRows = batch.UnreadRows[:end]
+	}
+	batch.LowerBound, batch.IsLast, batch.IsStalled = lowerBound, false, false
+}

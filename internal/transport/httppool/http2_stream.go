@@ -1,22 +1,17 @@
 package httppool
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"math"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 )
 
 const (
-	// maxPooledBodyBytes holds the compressed reply of a scan.
-	maxPooledBodyBytes = 256 << 10
 	// While the streams of the process buffer more than maxProcessBufferBytes, the readers of the bodies are short of
 	// CPU time. A connection is then read only as fast as its streams are, and the backlog stays with the servers.
 	maxProcessBufferBytes = 16 << 20
@@ -24,11 +19,6 @@ const (
 	// maxBacklogWait keeps a stream that nobody reads from stopping the others of its connection.
 	maxBacklogWait = 100 * time.Millisecond
 )
-
-// processBufferBytes is the capacity of the buffers of all streams.
-var processBufferBytes atomic.Int64
-
-var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // http2Stream is one request, and the body of its response. The connection's mutex guards it.
 type http2Stream struct {
@@ -42,9 +32,7 @@ type http2Stream struct {
 	unsent     []byte
 	sendWindow int64
 	response   *http.Response
-	// unread is nil while nothing has arrived, so that a request that waits holds no buffer.
-	unread       *bytes.Buffer
-	chargedBytes int
+	unread     chunkQueue
 	// drained, unless nil, is closed when unread becomes empty.
 	drained chan struct{}
 	// hasSlowReader is true once that has taken longer than maxBacklogWait, as for a download to a slow client.
@@ -149,12 +137,7 @@ func (s *http2Stream) appendData(data []byte, frameBytes int64) bool {
 	if s.windowBytes > streamWindowBytes {
 		return false
 	}
-	if s.unread == nil {
-		s.unread = bodyPool.Get().(*bytes.Buffer)
-	}
-	s.unread.Write(data)
-	processBufferBytes.Add(int64(s.unread.Cap() - s.chargedBytes))
-	s.chargedBytes = s.unread.Cap()
+	s.unread.write(data)
 	s.bodyBytes += int64(len(data))
 	s.signalUpdate()
 	return true
@@ -163,16 +146,16 @@ func (s *http2Stream) appendData(data []byte, frameBytes int64) bool {
 func (s *http2Stream) Read(buffer []byte) (int, error) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	for s.unread == nil || s.unread.Len() == 0 {
+	for s.unread.byteCount == 0 {
 		if s.err != nil {
 			return 0, s.err
 		}
 		s.creditWindow()
 		s.waitForUpdate()
 	}
-	length, _ := s.unread.Read(buffer) // It is not empty.
+	length := s.unread.read(buffer)
 	s.creditWindow()
-	if s.unread.Len() == 0 {
+	if s.unread.byteCount == 0 {
 		s.signalDrained()
 	}
 	return length, nil
@@ -180,7 +163,7 @@ func (s *http2Stream) Read(buffer []byte) (int, error) {
 
 // waitForReader is called by the connection's reader, with the mutex held, after it has appended data.
 func (s *http2Stream) waitForReader() {
-	if s.err != nil || s.hasSlowReader || s.unread.Len() < minBacklogBytes || processBufferBytes.Load() < maxProcessBufferBytes {
+	if s.err != nil || s.hasSlowReader || s.unread.byteCount < minBacklogBytes || processBufferBytes.Load() < maxProcessBufferBytes {
 		return
 	}
 	drained := make(chan struct{})
@@ -204,10 +187,10 @@ func (s *http2Stream) signalDrained() {
 
 // creditWindow gives the server the part of the window that has been consumed, once that is a quarter.
 func (s *http2Stream) creditWindow() {
-	if s.err != nil || s.unread == nil {
+	if s.err != nil {
 		return
 	}
-	if consumedBytes := s.windowBytes - int64(s.unread.Len()); consumedBytes >= streamWindowBytes/4 {
+	if consumedBytes := s.windowBytes - int64(s.unread.byteCount); consumedBytes >= streamWindowBytes/4 {
 		_ = s.connection.writer.WriteWindowUpdate(s.id, uint32(consumedBytes))
 		s.windowBytes -= consumedBytes
 	}
@@ -217,14 +200,8 @@ func (s *http2Stream) Close() error {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.cancel(http.ErrBodyReadAfterClose)
-	if s.unread != nil && s.unread.Cap() <= maxPooledBodyBytes {
-		s.unread.Reset()
-		bodyPool.Put(s.unread)
-	}
+	s.unread.reset()
 	s.signalDrained()
-	processBufferBytes.Add(-int64(s.chargedBytes))
-	s.unread = nil
-	s.chargedBytes = 0
 	s.err = http.ErrBodyReadAfterClose
 	return nil
 }

@@ -121,6 +121,11 @@ func (p *Progress) AddBatch(batch *Batch) {
 	p.LowerBound, p.HasEnded = batch.LowerBound, batch.IsLast
 }
 
+// MeetsGoal reports whether goal needs no further row of the stream, whatever the other streams hold.
+func (p *Progress) MeetsGoal(goal *Goal) bool {
+	return p.MatchCount >= goal.MatchCount || goal.IsByKey && p.LowerBound.Compare(goal.Horizon) > 0
+}
+
 // CountMissingRows returns the number of further rows that demand asks for.
 func (p *Progress) CountMissingRows(demand *Demand) int64 {
 	switch {

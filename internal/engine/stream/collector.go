@@ -26,6 +26,8 @@ const (
 	maxRowsPerRetainedRow = 3
 	// maxOverlapBytes bounds the matches that a reply keeps before its expected position, in case rows were deleted.
 	maxOverlapBytes = 64 << 10
+	// maxSpareBytes bounds the matches that a fixed page keeps beyond Definition.OnlyDemand, in case rows were inserted before its position.
+	maxSpareBytes = 128 << 10
 	// maxScannedBytes bounds the rows that one reply transfers, so that large rows cannot exhaust the timeout.
 	maxScannedBytes = 32 << 20
 
@@ -57,6 +59,8 @@ type collector struct {
 	text strings.Builder
 
 	maxRetainedBytes, retainedBytes, overlapBytes, scannedBytes, reservedBytes int
+	// newMatchCount counts the retained matches from Read.FirstNewIndex on, and spareBytes those of them beyond Definition.OnlyDemand.
+	newMatchCount, spareBytes int
 	// bufferedBytes is what the connector has reserved for itself.
 	bufferedBytes atomic.Int64
 }
@@ -126,7 +130,7 @@ func (c *collector) fetchRows(ctx context.Context) (err error) {
 func (c *collector) addRow(row *source.Row) error {
 	reply := &c.reply
 	index := len(reply.Rows)
-	isFull := index > 0 && c.retainedBytes >= c.maxRetainedBytes
+	isFull := index > 0 && c.retainedBytes >= c.maxRetainedBytes || c.spareBytes >= maxSpareBytes
 	if err := c.checkRow(row, index, isFull); err != nil {
 		return err
 	}
@@ -182,7 +186,7 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	}
 	maxRowBytes := c.definition.Capabilities.MaxRowBytes
 	if index >= c.read.FirstNewIndex {
-		c.retainedBytes += len(row.JSON)
+		c.countNewMatch(row, index)
 	} else if c.overlapBytes += len(row.JSON); c.overlapBytes > min(maxOverlapBytes, maxRowBytes) {
 		reply.RetainedStart = index + 1
 		return nil
@@ -205,6 +209,20 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	}
 	reply.Matches = append(reply.Matches, added)
 	return nil
+}
+
+func (c *collector) countNewMatch(row *source.Row, index int) {
+	if demand := c.definition.OnlyDemand; demand != nil && c.definition.Capabilities.FixedPageSize {
+		progress := iterator.Progress{RowCount: int64(index - c.read.FirstNewIndex), MatchCount: int64(c.newMatchCount)}
+		if index > 0 {
+			progress.LowerBound = c.reply.Rows[index-1].Key
+		}
+		if progress.CountMissingRows(demand) == 0 && progress.MeetsGoal(&demand.Goal) {
+			c.spareBytes += len(row.JSON)
+		}
+	}
+	c.retainedBytes += len(row.JSON)
+	c.newMatchCount++
 }
 
 // prefixesIDs reports whether a keyword precedes each iterator.ScannedRow.ID.

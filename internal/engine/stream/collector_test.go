@@ -1,7 +1,9 @@
 package stream
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -51,4 +53,45 @@ func TestRegexOverALongRowEndsWithItsRequest(t *testing.T) {
 		}
 		assert.ErrorIs(t, err, context.Canceled)
 	})
+}
+
+// fixedPageConnector yields rowCount rows with a text of textBytes.
+type fixedPageConnector struct {
+	source.Connector
+	rowCount, textBytes int
+}
+
+func (c fixedPageConnector) FetchPage(_ context.Context, _ source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+	var row source.Row
+	for index := range c.rowCount {
+		_, err := row.Parse(fmt.Appendf(nil, `{"id":"%d","text":"%s"}`, index, strings.Repeat("x", c.textBytes)))
+		if err := cmp.Or(err, yield(&row)); err != nil {
+			return source.Cursor{}, err
+		}
+	}
+	return source.NewCursor("next"), nil
+}
+
+func TestFixedPageRetainsFewMatchesBeyondTheOnlyDemand(t *testing.T) {
+	const rowCount, largeBytes = 200, 8 << 10
+	const spareCount = maxSpareBytes / largeBytes
+	for name, test := range map[string]struct {
+		demand                                *iterator.Demand
+		textBytes, firstNewIndex, expectedEnd int
+	}{
+		"no demand":     {nil, largeBytes, 0, rowCount},
+		"small rows":    {&iterator.Demand{MinRowCount: 10}, 500, 0, rowCount},
+		"large rows":    {&iterator.Demand{MinRowCount: 10}, largeBytes, 0, 10 + spareCount},
+		"consumed rows": {&iterator.Demand{MinRowCount: 10}, largeBytes, 70, 80 + spareCount},
+		"goal":          {&iterator.Demand{MinRowCount: 10, Goal: iterator.Goal{MatchCount: 51}}, largeBytes, 0, 51 + spareCount},
+	} {
+		definition := &Definition{Connector: fixedPageConnector{rowCount: rowCount, textBytes: test.textBytes}, OnlyDemand: test.demand}
+		definition.Capabilities.MaxRowBytes, definition.Capabilities.FixedPageSize = 1<<20, true
+		definition.SetFilters(query.Filter{Kind: query.KindTrue}, query.Filter{Kind: query.KindTrue}, func() *match.Matcher { return nil })
+		reply, err := definition.collectReply(t.Context(), unlimitedAccount{}, &iterator.Read{Limit: rowCount, FirstNewIndex: test.firstNewIndex})
+		require.NoError(t, err, name)
+		assert.Len(t, reply.Rows, rowCount, name)
+		assert.Equal(t, test.expectedEnd, reply.RetainedEnd, name)
+		assert.Equal(t, test.expectedEnd-1, reply.Matches[len(reply.Matches)-1].Index, name)
+	}
 }

@@ -33,6 +33,9 @@ type Definition struct {
 	Rules
 	// FormatPin, if set, restricts the replies to one source.StreamFormat.
 	FormatPin *FormatPin
+	// OnlyDemand, if set, is the demand and the goal after which the caller closes the stream. A fixed page then retains few matches
+	// beyond them.
+	OnlyDemand *iterator.Demand
 
 	// The remaining fields concern only a source behind a gateway. MaxContinuationBytes is the space that the token reserves.
 	PinnedQuery          PinnedQuery

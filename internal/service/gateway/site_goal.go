@@ -22,9 +22,7 @@ const (
 
 // mayExtend reports whether the goal can need more rows of s, whatever the other streams hold.
 func (s *siteStream) mayExtend() bool {
-	goal := &s.asked.Demand.Goal
-	return s.sent.MatchCount < goal.MatchCount && !s.sent.HasEnded && !s.hasReachedLimit() &&
-		(!goal.IsByKey || s.sent.LowerBound.Compare(goal.Horizon) <= 0)
+	return !s.sent.MeetsGoal(&s.asked.Demand.Goal) && !s.sent.HasEnded && !s.hasReachedLimit()
 }
 
 // recordKeys notes what planRound needs of batch.

@@ -147,6 +147,9 @@ func (s *siteStream) openReader() (err error) {
 	case len(s.asked.Locators) > 0:
 		s.reader = &locatorReader{definition: s.definition, transport: &s.transport, locators: s.asked.Locators}
 	default:
+		if s.dropsSurplus() {
+			s.definition.OnlyDemand = &s.asked.Demand
+		}
 		s.reader, err = stream.NewReader(s.definition, &s.transport, s.start)
 	}
 	return err

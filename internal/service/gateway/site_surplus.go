@@ -14,19 +14,23 @@ import (
 // was slightly too low.
 const maxSurplusBytes = 12 << 10
 
+// dropsSurplus is false for the streams of exports, counts and row lists, which consume every row.
+func (s *siteStream) dropsSurplus() bool {
+	return s.asked.Class != scheduler.ClassBackground && !s.asked.OmitsContent && len(s.asked.Locators) == 0
+}
+
 // trimSurplus ends batch after the match with which its surplus exceeds maxSurplusBytes. The stream has then served its demand and its
 // goal, so it ends without a further batch of its reader.
 func (s *siteStream) trimSurplus(batch *iterator.Batch) {
 	asked := s.asked
-	// An export consumes every row. With a goal by key, the keys of the surplus give the next horizon, and its content is withheld.
-	if asked.Class == scheduler.ClassBackground || asked.OmitsContent || len(asked.Locators) > 0 || asked.Demand.Goal.IsByKey {
+	if !s.dropsSurplus() || asked.Demand.Goal.IsByKey { // The keys of that surplus give the next horizon, and its content is withheld.
 		return
 	}
 	progress, surplusBytes := s.sent, 0
 	for index := range len(batch.Matches) - 1 {
 		match := &batch.Matches[index]
 		progress.RowCount, progress.MatchCount = s.sent.RowCount+int64(match.Index), s.sent.MatchCount+int64(index)
-		if progress.CountMissingRows(&s.demand) > 0 || progress.MatchCount < asked.Demand.Goal.MatchCount {
+		if progress.CountMissingRows(&s.demand) > 0 || !progress.MeetsGoal(&asked.Demand.Goal) {
 			continue
 		}
 		switch surplusBytes += len(match.Fields); {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 	sharedCallerID = "/"
 	// A source is costly if it has taken more than this share of the recent CPU time.
 	costlySourceShare = 1.0 / 3
+	// A backlog of a source is tolerated while its active streams are expected to end within maxDrainTime, so a burst or a stall of the
+	// host refuses nothing at a source that is read fast.
+	maxDrainTime = 400 * time.Millisecond
 )
 
 // ErrCostlySource is the ErrOverloaded of a site request with a costly source. It says nothing about other requests of the same rank.
@@ -33,11 +37,17 @@ type SourceLoad struct {
 	account
 	// activeCount counts the streams that were admitted and have not ended.
 	activeCount int
+	// ended has a usage of 1 for each stream that has run.
+	ended account
 }
 
 // isBacklogged leaves a few clients unrefused, as the queue does.
-func (l *SourceLoad) isBacklogged() bool {
-	return l.activeCount > minShedCount && l.CountBacklog != nil && l.CountBacklog(l.activeCount) > l.activeCount/4
+func (l *SourceLoad) isBacklogged(now time.Time) bool {
+	if l.activeCount <= minShedCount || l.CountBacklog == nil {
+		return false
+	}
+	streamsPerSecond := l.ended.getUsage(now) * math.Ln2 / usageHalfLife.Seconds()
+	return float64(l.activeCount) > streamsPerSecond*maxDrainTime.Seconds() && l.CountBacklog(l.activeCount) > l.activeCount/4
 }
 
 // DrawRank returns the positive rank of an admitted page of callerID. It is uniform up to the caller's usage in microseconds, so the
@@ -80,7 +90,7 @@ func (g *Gate) classifySiteRequest(loads []*SourceLoad) (callerID string, cost t
 	costlyName := ""
 	for _, load := range loads {
 		cost += max(load.estimatedCost, sourceRequestCost)
-		isBacklogged = isBacklogged || load.isBacklogged()
+		isBacklogged = isBacklogged || load.isBacklogged(now)
 		if usage := load.getUsage(now); usage > maxUsage {
 			costlyName, maxUsage = load.SourceName, usage
 		}
@@ -97,6 +107,7 @@ func (g *Gate) EndStream(load *SourceLoad, cost time.Duration) {
 	}
 	now := time.Now()
 	load.recordCost(cost)
+	load.ended.usage = load.ended.getUsage(now) + 1
 	load.usage = load.getUsage(now) + cost.Seconds()
 	g.allSources.usage = g.allSources.getUsage(now) + cost.Seconds()
 }

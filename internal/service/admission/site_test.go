@@ -107,3 +107,20 @@ func TestSourceWhoseRepliesWaitForAProcessorIsRefusedAlone(t *testing.T) {
 		require.NoError(t, admit(1, large))
 	})
 }
+
+func TestBacklogThatDrainsWithinMaxDrainTimeIsNotRefused(t *testing.T) {
+	runSimulation(t, func(t *testing.T, n *simulatedNode) {
+		const streamsPerSecond = 500
+		loads := []*SourceLoad{{CountBacklog: func(activeCount int) int { return activeCount }}}
+		for range 10 * streamsPerSecond {
+			require.NoError(t, n.gate.AdmitSiteRequest(t.Context(), 1, loads))
+			time.Sleep(time.Second / streamsPerSecond)
+			n.gate.EndStream(loads[0], time.Microsecond)
+		}
+		admittedCount := 0
+		for admittedCount < streamsPerSecond && n.gate.AdmitSiteRequest(t.Context(), 1, loads) == nil {
+			admittedCount++
+		}
+		assert.InEpsilon(t, streamsPerSecond*maxDrainTime.Seconds(), admittedCount, 0.1)
+	})
+}

@@ -8,6 +8,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+// minParserBacklog waiting replies seldom occur by chance.
+const minParserBacklog = 4
+
 func (u *upstream) selectLoad(class scheduler.Class) *admission.SourceLoad {
 	if class == scheduler.ClassPage {
 		return &u.pageLoad
@@ -17,14 +20,27 @@ func (u *upstream) selectLoad(class scheduler.Class) *admission.SourceLoad {
 
 // countBacklog is admission.SourceLoad.CountBacklog. It counts the streams that wait for memory or to be parsed, or at a large source.
 func (u *upstream) countBacklog(activeCount int) int {
-	if u.meanStreamBytes.Load() >= largeStreamBytes && activeCount > maxLargeStreamCount {
+	if u.isLarge() && activeCount > maxLargeStreamCount {
 		return activeCount
 	}
-	count := int(u.leaseWaiterCount.Load())
+	return int(u.leaseWaiterCount.Load()) + u.countWaitingReplies()
+}
+
+func (u *upstream) countWaitingReplies() int {
 	if counter, hasBacklog := source.As[source.BacklogCounter](u.connector); hasBacklog {
-		count += counter.CountWaitingReplies()
+		return counter.CountWaitingReplies()
 	}
-	return count
+	return 0
+}
+
+// hasParserBacklog reports whether the replies of a source of r wait for a processor, which the gate does not see as lag.
+func (r *siteReply) hasParserBacklog() bool {
+	for index := range r.streams {
+		if target := r.streams[index].upstream; target != nil && target.countWaitingReplies() >= minParserBacklog {
+			return true
+		}
+	}
+	return false
 }
 
 // admit returns nil once the process has CPU for the request, and the caller then calls recordCosts. It follows the decoding, which costs

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/connector/native"
@@ -14,7 +15,7 @@ import (
 const (
 	// A site request leases siteLeaseBytes, and streamLeaseBytes for the goroutines and the parser of each stream.
 	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
-	// A source is large if the streams of its pages hold largeStreamBytes on average. The mean follows a change over streamSmoothingCount streams.
+	// A source is large if the streams of its pages hold or read largeStreamBytes on average. The means follow a change over streamSmoothingCount streams.
 	largeStreamBytes, streamSmoothingCount = 512 << 10, 8
 	// More streams of a large source than maxLargeStreamCount would only wait for each other, at the source or on its connections.
 	maxLargeStreamCount = 96
@@ -50,7 +51,7 @@ func (r *siteReply) estimateLease() leaseEstimate {
 		switch {
 		case asked.Class != scheduler.ClassPage: // Such a stream holds few of the rows that it reads, and those only briefly.
 			expected.class, rowBytes = limiter.Bulk, rowBytes/4
-		case target != nil && target.meanStreamBytes.Load() >= largeStreamBytes:
+		case target != nil && target.isLarge():
 			expected.largeSource, rowBytes = target, max(rowBytes, target.meanStreamBytes.Load())
 		}
 		expected.rowBytes += rowBytes
@@ -62,8 +63,18 @@ func (r *siteReply) estimateLease() leaseEstimate {
 func (r *siteReply) recordMemory() {
 	for index := range r.streams {
 		if ended := &r.streams[index]; ended.upstream != nil && ended.asked.Class == scheduler.ClassPage && ended.replyCount > 0 {
-			mean := ended.upstream.meanStreamBytes.Load()
-			ended.upstream.meanStreamBytes.Store(mean + (int64(min(ended.maxBatchBytes, maxStreamBytes))-mean)/streamSmoothingCount)
+			work := ended.work.GetTotals()
+			updateStreamMean(&ended.upstream.meanStreamBytes, int64(ended.maxBatchBytes))
+			updateStreamMean(&ended.upstream.meanReplyBytes, work.ByteCount/max(work.RequestCount, 1))
 		}
 	}
+}
+
+func updateStreamMean(mean *atomic.Int64, byteCount int64) {
+	previous := mean.Load()
+	mean.Store(previous + (min(byteCount, maxStreamBytes)-previous)/streamSmoothingCount)
+}
+
+func (u *upstream) isLarge() bool {
+	return max(u.meanStreamBytes.Load(), u.meanReplyBytes.Load()) >= largeStreamBytes
 }

@@ -97,7 +97,7 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	defer reply.cancel()
 	reply.frames = &frameSender{
 		writer: writer, mayCompress: request.AcceptsCompression, cancel: reply.cancel, withholder: site.NewWithholder(request),
-		savesCPU:    g.gate != nil && g.gate.IsShedding(),
+		savesCPU:    g.gate != nil && g.gate.IsShedding() || reply.hasParserBacklog(),
 		streamBytes: make([]int, len(request.Streams)),
 	}
 	defer g.replySizes.AddReply(request, reply.frames.streamBytes)

@@ -38,8 +38,8 @@ type upstream struct {
 	poller   *health.Poller
 	// pageLoad is that of the streams of scheduler.ClassPage, and bulkLoad that of the others.
 	pageLoad, bulkLoad admission.SourceLoad
-	// meanStreamBytes is a moving average of the memory that a stream of scheduler.ClassPage holds.
-	meanStreamBytes atomic.Int64
+	// meanStreamBytes and meanReplyBytes are moving averages of the memory that a stream of scheduler.ClassPage holds, and of its replies.
+	meanStreamBytes, meanReplyBytes atomic.Int64
 	// leaseWaiterCount counts the requests that wait for memory with this as their large source.
 	leaseWaiterCount atomic.Int64
 	// hasSharedLimits is false if each replica reads the source as if it were alone. fleetSource is nil then, and without peers.

@@ -19,6 +19,8 @@ type call struct {
 	read *iterator.Read
 	// isPipelined is true if the read was planned behind another one.
 	isPipelined bool
+	// onlyDemand is Definition.OnlyDemand if the read was planned before any reply, and otherwise nil.
+	onlyDemand *iterator.Demand
 
 	// poller is nil while the read is not sent. cancel is nil for a read that was sent as the first, which is never abandoned.
 	poller   *Poller

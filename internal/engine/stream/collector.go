@@ -51,6 +51,7 @@ func (*oversizedError) Error() string { return "reply exceeds the byte limit" }
 type collector struct {
 	definition *Definition
 	read       *iterator.Read
+	onlyDemand *iterator.Demand
 	matcher    *match.Matcher
 	reply      Reply
 	format     source.StreamFormat
@@ -59,8 +60,9 @@ type collector struct {
 	text strings.Builder
 
 	maxRetainedBytes, retainedBytes, overlapBytes, scannedBytes, reservedBytes int
-	// newMatchCount counts the retained matches from Read.FirstNewIndex on, and spareBytes those of them beyond Definition.OnlyDemand.
-	newMatchCount, spareBytes int
+	// progress covers the rows that are expected to be unread, and spareBytes their matches beyond onlyDemand.
+	progress   iterator.Progress
+	spareBytes int
 	// bufferedBytes is what the connector has reserved for itself.
 	bufferedBytes atomic.Int64
 }
@@ -79,11 +81,12 @@ func (d *Definition) GetMaxRetainedBytes() int {
 	return min(maxRetainedBytes, maxWalkRetainedBytes/max(d.SourceCount, 1))
 }
 
-// collectReply runs one attempt of read. A Reply keeps its byteCount reserved until its batch is released.
-func (d *Definition) collectReply(ctx context.Context, account Account, read *iterator.Read) (_ *Reply, err error) {
+// collectReply runs one attempt of read. A Reply keeps its byteCount reserved until its batch is released. onlyDemand is nil or
+// d.OnlyDemand.
+func (d *Definition) collectReply(ctx context.Context, account Account, read *iterator.Read, onlyDemand *iterator.Demand) (_ *Reply, err error) {
 	defer RecoverPanic(&err)
 	c := &collector{
-		definition: d, read: read, matcher: d.GetMatcher(),
+		definition: d, read: read, onlyDemand: onlyDemand, matcher: d.GetMatcher(),
 		reply:            Reply{Reply: iterator.Reply{Limit: read.Limit}, account: account},
 		maxRetainedBytes: account.LimitRetainedBytes(d.GetMaxRetainedBytes()),
 	}
@@ -144,6 +147,9 @@ func (c *collector) addRow(row *source.Row) error {
 		return c.reserveStep()
 	}
 	reply.RetainedEnd = index + 1
+	if c.onlyDemand != nil && c.definition.Capabilities.FixedPageSize {
+		c.countSpareBytes(row, index, isMatch)
+	}
 	switch {
 	case c.read.OmitsMatches:
 	case isMatch:
@@ -186,7 +192,7 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	}
 	maxRowBytes := c.definition.Capabilities.MaxRowBytes
 	if index >= c.read.FirstNewIndex {
-		c.countNewMatch(row, index)
+		c.retainedBytes += len(row.JSON)
 	} else if c.overlapBytes += len(row.JSON); c.overlapBytes > min(maxOverlapBytes, maxRowBytes) {
 		reply.RetainedStart = index + 1
 		return nil
@@ -211,18 +217,19 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	return nil
 }
 
-func (c *collector) countNewMatch(row *source.Row, index int) {
-	if demand := c.definition.OnlyDemand; demand != nil && c.definition.Capabilities.FixedPageSize {
-		progress := iterator.Progress{RowCount: int64(index - c.read.FirstNewIndex), MatchCount: int64(c.newMatchCount)}
-		if index > 0 {
-			progress.LowerBound = c.reply.Rows[index-1].Key
-		}
-		if progress.CountMissingRows(demand) == 0 && progress.MeetsGoal(&demand.Goal) {
+// countSpareBytes moves c.progress past row, which is at index.
+func (c *collector) countSpareBytes(row *source.Row, index int, isMatch bool) {
+	key, progress := c.reply.Rows[index].Key, &c.progress
+	if index < c.read.FirstNewIndex || key.HasValue() && key.Compare(c.read.StartKey) < 0 { // An inexact range repeats consumed rows.
+		return
+	}
+	if isMatch {
+		if progress.CountMissingRows(c.onlyDemand) == 0 && progress.MeetsGoal(&c.onlyDemand.Goal) {
 			c.spareBytes += len(row.JSON)
 		}
+		progress.MatchCount++
 	}
-	c.retainedBytes += len(row.JSON)
-	c.newMatchCount++
+	progress.RowCount, progress.LowerBound = progress.RowCount+1, key
 }
 
 // prefixesIDs reports whether a keyword precedes each iterator.ScannedRow.ID.

@@ -47,7 +47,7 @@ func TestRegexOverALongRowEndsWithItsRequest(t *testing.T) {
 		definition.Capabilities.MaxRowBytes = len(connector.row.JSON)
 		definition.SetFilters(query.Filter{Kind: query.KindTrue}, filter, func() *match.Matcher { return match.Compile(filter) })
 
-		reply, err := definition.collectReply(ctx, unlimitedAccount{}, &iterator.Read{Limit: 1})
+		reply, err := definition.collectReply(ctx, unlimitedAccount{}, &iterator.Read{Limit: 1}, nil)
 		if err == nil && len(reply.Matches) > 0 {
 			t.Fatal("the regex reached the end of the row after the cancellation")
 		}
@@ -85,10 +85,11 @@ func TestFixedPageRetainsFewMatchesBeyondTheOnlyDemand(t *testing.T) {
 		"consumed rows": {&iterator.Demand{MinRowCount: 10}, largeBytes, 70, 80 + spareCount},
 		"goal":          {&iterator.Demand{MinRowCount: 10, Goal: iterator.Goal{MatchCount: 51}}, largeBytes, 0, 51 + spareCount},
 	} {
-		definition := &Definition{Connector: fixedPageConnector{rowCount: rowCount, textBytes: test.textBytes}, OnlyDemand: test.demand}
+		definition := &Definition{Connector: fixedPageConnector{rowCount: rowCount, textBytes: test.textBytes}}
 		definition.Capabilities.MaxRowBytes, definition.Capabilities.FixedPageSize = 1<<20, true
 		definition.SetFilters(query.Filter{Kind: query.KindTrue}, query.Filter{Kind: query.KindTrue}, func() *match.Matcher { return nil })
-		reply, err := definition.collectReply(t.Context(), unlimitedAccount{}, &iterator.Read{Limit: rowCount, FirstNewIndex: test.firstNewIndex})
+		read := &iterator.Read{Limit: rowCount, FirstNewIndex: test.firstNewIndex}
+		reply, err := definition.collectReply(t.Context(), unlimitedAccount{}, read, test.demand)
 		require.NoError(t, err, name)
 		assert.Len(t, reply.Rows, rowCount, name)
 		assert.Equal(t, test.expectedEnd, reply.RetainedEnd, name)

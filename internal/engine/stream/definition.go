@@ -34,7 +34,7 @@ type Definition struct {
 	// FormatPin, if set, restricts the replies to one source.StreamFormat.
 	FormatPin *FormatPin
 	// OnlyDemand, if set, is the demand and the goal after which the caller closes the stream. A fixed page then retains few matches
-	// beyond them.
+	// beyond them, if it was requested before any reply. So a position that is not where it was expected costs at most one further read.
 	OnlyDemand *iterator.Demand
 
 	// The remaining fields concern only a source behind a gateway. MaxContinuationBytes is the space that the token reserves.

@@ -87,7 +87,7 @@ func (f *fetch) send() {
 // Attempt implements scheduler.Task.
 func (f *fetch) Attempt(ctx context.Context) (any, error) {
 	poller := f.call.poller
-	return poller.collectReply(ctx, poller.starter, f.read)
+	return poller.collectReply(ctx, poller.starter, f.read, f.call.onlyDemand)
 }
 
 // Complete implements scheduler.Task. It validates the reply's cursor. A reply that is too large is asked for again with a

@@ -27,6 +27,8 @@ type Poller struct {
 	hasWaited bool
 	// isUnverified is true if the connector has said so of one of those replies.
 	isUnverified bool
+	// onlyDemand is Definition.OnlyDemand until the iterator has accepted a reply.
+	onlyDemand *iterator.Demand
 }
 
 // Waker is told that a Poller can continue.
@@ -44,7 +46,7 @@ func NewPoller(definition *Definition, starter Starter, waker Waker, start itera
 	if err != nil {
 		return nil, err
 	}
-	return &Poller{Definition: definition, starter: starter, waker: waker, iterator: created}, nil
+	return &Poller{Definition: definition, starter: starter, waker: waker, iterator: created, onlyDemand: definition.OnlyDemand}, nil
 }
 
 // CountMissingRows returns how many more rows demand asks for.
@@ -91,10 +93,10 @@ func (r *Poller) acceptAwaited() (*iterator.Batch, error) {
 	if isFailure {
 		reply = &Reply{Reply: iterator.Reply{Err: failure}}
 	} else if err != nil {
-		r.calls[0] = &call{read: first.read, isPipelined: first.isPipelined}
+		r.calls[0] = &call{read: first.read, isPipelined: first.isPipelined, onlyDemand: first.onlyDemand}
 		return nil, err
 	}
-	r.calls[0], r.calls = nil, r.calls[1:]
+	r.calls[0], r.calls, r.onlyDemand = nil, r.calls[1:], nil
 	r.heldBytes, reply.ByteCount = r.heldBytes+reply.byteCount, reply.byteCount
 	r.isUnverified = r.isUnverified || reply.isUnverified
 	batch, acceptError := r.iterator.AcceptReply(&reply.Reply)
@@ -153,7 +155,7 @@ func (r *Poller) updateCalls(ctx context.Context, reads []*iterator.Read) {
 		// The order of the reads seldom changes, so the search ends at its first element.
 		index := slices.IndexFunc(unmatched, func(known *call) bool { return known.read == read })
 		if index < 0 {
-			r.calls = append(r.calls, &call{read: read, isPipelined: sequence > 0 && !read.IsFallback})
+			r.calls = append(r.calls, &call{read: read, isPipelined: sequence > 0 && !read.IsFallback, onlyDemand: r.onlyDemand})
 			continue
 		}
 		unmatched[0], unmatched[index] = unmatched[index], unmatched[0]

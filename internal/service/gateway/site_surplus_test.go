@@ -1,10 +1,12 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -81,4 +83,24 @@ func TestTrimmedRepliesChangeNoRow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRowsInsertedBeforeThePositionOfAFixedPageCostOneFurtherRead(t *testing.T) {
+	t.Parallel()
+	const rowCount, insertedCount, pageSize = 20, 12, 2
+	var firstID, requestCount atomic.Int64
+	entry := serveLocalSource(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		var rows []map[string]string
+		for id := firstID.Load(); id < rowCount; id++ {
+			rows = append(rows, map[string]string{"id": fmt.Sprint(id), "text": strings.Repeat("x", 70_000)})
+		}
+		_ = json.NewEncoder(writer).Encode(map[string]any{"rows": rows, "next_cursor": nil})
+	}), "max_page_size: 100\nfixed_page_size: true\nhedging: off\nfields: {text: {type: text}}")
+	current := newWalk(newEngine(t, startSite(t, 1, entry).entries...), "*", api.OrderInterleave, pageSize)
+	current.readRows(t, pageSize)
+	firstID.Store(-insertedCount)
+	requestCount.Store(0)
+	assert.Equal(t, []string{"a/0", "a/1", "a/2", "a/3"}, current.readRows(t, 2*pageSize))
+	assert.LessOrEqual(t, requestCount.Load(), int64(2))
 }

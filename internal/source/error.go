@@ -45,13 +45,13 @@ func IsAuthenticationFailure(err error) bool {
 // it has no memory. It is part of the protocol.
 const GatewayOverloadDetail = "the requests in flight use all of memory_limit"
 
-// GatewaySaturationDetail is the same for a request for which it has no CPU.
-const GatewaySaturationDetail = "the gateway's CPU is saturated"
+// GatewaySaturationDetail is the same for a request for which it has no CPU, or no capacity at the source.
+const GatewaySaturationDetail = "the gateway is saturated"
 
 // CostlySourcePrefix precedes either if the gateway refuses the requests for one source before others.
 const CostlySourcePrefix = "a source of the request is costly, and "
 
-// IsGatewaySaturation reports whether a gateway had no CPU for the request that failed with e.
+// IsGatewaySaturation reports whether a gateway had no capacity for the request that failed with e.
 func (e *Error) IsGatewaySaturation() bool {
 	return e.Code == api.SourceRateLimited && strings.HasSuffix(e.Detail, GatewaySaturationDetail)
 }

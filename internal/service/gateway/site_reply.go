@@ -140,6 +140,10 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 		if current.upstream != nil {
 			current.policy, current.rowCost = current.upstream.policy, current.upstream.capabilities.RowCost
 		}
+		if current.upstream != nil && asked.Class == scheduler.ClassPage {
+			current.pageReads = &current.upstream.pageReads
+			current.isSheddable.Store(request.Rank > 0 && !request.AllowIncomplete)
+		}
 		current.ctx, current.demand = profile.NewContext(r.ctx, &current.work), asked.Demand
 		if request.Timeout > 0 && request.Timeout < settings.SourceTimeout {
 			current.progress = &progress{}

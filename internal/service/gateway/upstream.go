@@ -40,6 +40,7 @@ type upstream struct {
 	pageLoad, bulkLoad admission.SourceLoad
 	// meanStreamBytes and meanReplyBytes are moving averages of the memory that a stream of scheduler.ClassPage holds, and of its replies.
 	meanStreamBytes, meanReplyBytes atomic.Int64
+	pageReads                       readLoad
 	// leaseWaiterCount counts the requests that wait for memory with this as their large source.
 	leaseWaiterCount atomic.Int64
 	// hasSharedLimits is false if each replica reads the source as if it were alone. fleetSource is nil then, and without peers.
@@ -91,12 +92,21 @@ type transport struct {
 	progress *progress
 	// maxRetainedBytes is zero for no bound.
 	maxRetainedBytes int
+	// pageReads is nil unless the stream has scheduler.ClassPage. isSheddable is true before the first read of a page that its client can repeat.
+	pageReads   *readLoad
+	isSheddable atomic.Bool
 }
 
 func (t *transport) Execute(ctx context.Context, request stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
 	call := t.call
 	call.Sequence, call.ExpectedBytes = request.Sequence, request.RowCount*expectedRowBytes
-	return execute(ctx, t, call, attempt)
+	if t.pageReads == nil {
+		return execute(ctx, t, call, attempt)
+	}
+	isSheddable := request.Sequence == 0 && t.isSheddable.Swap(false)
+	return t.pageReads.executeRead(ctx, isSheddable, attempt, func(ctx context.Context, attempt stream.Attempt) (*stream.Reply, error) {
+		return execute(ctx, t, call, attempt)
+	})
 }
 
 // execute runs attempt under the policy of the source, and reports its progress.

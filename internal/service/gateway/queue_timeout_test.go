@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+)
+
+func TestFirstReadOfAPageIsRefusedOnlyInTheQueueOfASaturatedSource(t *testing.T) {
+	const longWait = 4 * maxQueueWait
+	for name, test := range map[string]struct {
+		openCount              int64
+		isSheddable, isServing bool
+		queueTime, sourceTime  time.Duration
+		expectsRefusal         bool
+	}{
+		"saturated source": {maxUnrefusedReadCount, true, true, longWait, 0, true},
+		"short queue":      {maxUnrefusedReadCount, true, true, maxQueueWait / 2, longWait, false},
+		"few readers":      {maxUnrefusedReadCount - 1, true, true, longWait, 0, false},
+		"silent source":    {maxUnrefusedReadCount, true, false, longWait, 0, false},
+		"unsheddable read": {maxUnrefusedReadCount, false, true, longWait, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var load readLoad
+			load.openCount.Store(test.openCount)
+			if test.isServing {
+				time.AfterFunc(maxQueueWait/4, func() { load.servedCount.Add(1) })
+			}
+			attempt := func(ctx context.Context) (*stream.Reply, error) {
+				return &stream.Reply{}, sleep.For(ctx, test.sourceTime)
+			}
+			startTime := time.Now()
+			_, err := load.executeRead(t.Context(), test.isSheddable, attempt, func(ctx context.Context, attempt stream.Attempt) (*stream.Reply, error) {
+				if err := sleep.For(ctx, test.queueTime); err != nil {
+					return nil, err
+				}
+				return attempt(ctx)
+			})
+			if test.expectsRefusal {
+				assert.ErrorIs(t, err, errSaturatedSource, name)
+				assert.Equal(t, maxQueueWait, time.Since(startTime), name)
+			} else {
+				assert.NoError(t, err, name)
+			}
+			assert.Equal(t, test.openCount, load.openCount.Load(), name)
+		})
+	}
+	assert.True(t, errSaturatedSource.IsGatewaySaturation(), "a node would repeat the request, or name the source")
+}

@@ -146,8 +146,13 @@ func (s *Stream) validate(filterCount int) error {
 type BlockWriter struct {
 	// SavesCPU selects S2 for a block of up to maxS2BlockBytes, which then takes a third more bytes.
 	SavesCPU bool
-	// buffer is empty, or starts with the space of the header.
-	buffer []byte
+	// buffer is empty, or starts with the space of the header. compressed is apart from it, so that a large block does not keep both alive.
+	buffer, compressed []byte
+}
+
+// Grow allocates the space for frames of byteCount bytes at once.
+func (w *BlockWriter) Grow(byteCount int) {
+	w.buffer = slices.Grow(w.buffer, blockHeaderBytes+byteCount)
 }
 
 // AddFrame appends frame to the block.
@@ -159,25 +164,22 @@ func (w *BlockWriter) AddFrame(frame *Frame) {
 }
 
 // GetCapacity returns the memory that w holds.
-func (w *BlockWriter) GetCapacity() int { return cap(w.buffer) }
+func (w *BlockWriter) GetCapacity() int { return cap(w.buffer) + cap(w.compressed) }
 
 // TakeBlock returns the block, which must have a frame, and starts the next. The result is valid until AddFrame is called.
 func (w *BlockWriter) TakeBlock(mayCompress bool) []byte {
-	block, end := w.buffer, len(w.buffer)
-	header := uint32(end - blockHeaderBytes)
+	block, flags := w.buffer, uint32(0)
 	switch frames := w.buffer[blockHeaderBytes:]; {
 	case !mayCompress || len(frames) < minCompressedBlockBytes:
 	case len(frames) <= smallBlockBytes || w.SavesCPU && len(frames) <= maxS2BlockBytes:
-		w.buffer = slices.Grow(w.buffer, blockHeaderBytes+s2.MaxEncodedLen(len(frames)))
-		block = w.buffer[end:cap(w.buffer)]
-		block = block[:blockHeaderBytes+len(s2.Encode(block[blockHeaderBytes:], frames))]
-		header = uint32(len(block)-blockHeaderBytes) | s2Flag
-	default:
-		w.buffer = Compress(append(w.buffer, 0, 0, 0, 0), frames)
-		block = w.buffer[end:]
-		header = uint32(len(block)-blockHeaderBytes) | zstdFlag
+		block = slices.Grow(w.compressed[:0], blockHeaderBytes+s2.MaxEncodedLen(len(frames)))
+		block = block[:blockHeaderBytes+len(s2.Encode(block[blockHeaderBytes:cap(block)], frames))]
+		w.compressed, flags = block, s2Flag
+	default: // Text shrinks to less than half.
+		block = Compress(slices.Grow(w.compressed[:0], blockHeaderBytes+len(frames)/2)[:blockHeaderBytes], frames)
+		w.compressed, flags = block, zstdFlag
 	}
-	binary.BigEndian.PutUint32(block, header)
+	binary.BigEndian.PutUint32(block, uint32(len(block)-blockHeaderBytes)|flags)
 	w.buffer = w.buffer[:0]
 	return block
 }

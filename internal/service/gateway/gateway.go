@@ -46,12 +46,13 @@ type Gateway struct {
 	initialFiles daemon.FileSet
 	limiter      *limiter.Limiter
 	// gate is nil unless the gateway has the process to itself.
-	gate       *admission.Gate
-	bodyBudget *bodyBudget
-	routes     *http.ServeMux
-	stripes    *stripe.Table
-	replySizes site.SizeTracker
-	isDraining atomic.Bool
+	gate           *admission.Gate
+	bodyBudget     *bodyBudget
+	encodingBudget *encodingBudget
+	routes         *http.ServeMux
+	stripes        *stripe.Table
+	replySizes     site.SizeTracker
+	isDraining     atomic.Bool
 
 	logger   *slog.Logger
 	logLevel slog.LevelVar
@@ -71,6 +72,7 @@ func New(settings *config.Gateway, open Opener, version string, logOutput io.Wri
 		open: open, initialFiles: daemon.FileSet{}, stripes: newStripeTable(settings),
 		registry:   daemon.NewRegistry(version),
 		bodyBudget: newBodyBudget(int64(settings.MemoryLimit)), failureLog: rate.Sometimes{Interval: time.Second},
+		encodingBudget: newEncodingBudget(int64(settings.MemoryLimit)),
 	}
 	g.logger, g.limiter = daemon.NewLogger(logOutput, &g.logLevel), limiter.New(int64(settings.MemoryLimit), g.registry)
 	g.metrics, g.policyMetrics, g.routes = newMetrics(g.registry), scheduler.NewMetrics(g.registry), g.buildRoutes()

@@ -29,6 +29,7 @@ type frameSender struct {
 	writer http.ResponseWriter
 	// savesCPU is that of site.BlockWriter.
 	mayCompress, savesCPU bool
+	budget                *encodingBudget
 	// cancel is called once a write has failed.
 	cancel context.CancelFunc
 
@@ -119,22 +120,9 @@ func (s *frameSender) writeBlock(shouldFlush bool) {
 	}
 	s.withholder.Withhold()
 	s.withholder.Reset()
-	block := blockWriterPool.Get().(*site.BlockWriter)
-	block.SavesCPU = s.savesCPU
-	frameBytes := 1
-	for _, frame := range s.pending {
-		block.AddFrame(frame)
-		frameBytes += frame.MeasureBytes()
-	}
-	encoded := block.TakeBlock(s.mayCompress)
-	for _, frame := range s.pending {
-		if frame.Batch != nil {
-			s.streamBytes[frame.StreamIndex] += frame.MeasureBytes() * len(encoded) / frameBytes
-		}
-	}
-	s.pending, s.pendingBytes = nil, 0
+	encoded, block := s.encodePending()
 	_, err := timedWriter{s.writer}.Write(encoded)
-	if block.GetCapacity() <= site.MaxPooledBlockBytes {
+	if block != nil {
 		blockWriterPool.Put(block)
 	}
 	if err == nil && shouldFlush {
@@ -144,4 +132,31 @@ func (s *frameSender) writeBlock(shouldFlush bool) {
 		s.hasFailed = true
 		s.cancel()
 	}
+}
+
+// encodePending replaces the pending frames by their block, which the leases of their rows then cover. It also returns the owner of that
+// memory if it is to be pooled.
+func (s *frameSender) encodePending() (encoded []byte, block *site.BlockWriter) {
+	frameBytes := 1
+	for _, frame := range s.pending {
+		frameBytes += frame.MeasureBytes()
+	}
+	defer s.budget.reserveBlock(frameBytes)()
+	block = blockWriterPool.Get().(*site.BlockWriter)
+	block.SavesCPU = s.savesCPU
+	block.Grow(frameBytes)
+	for _, frame := range s.pending {
+		block.AddFrame(frame)
+	}
+	encoded = block.TakeBlock(s.mayCompress)
+	for _, frame := range s.pending {
+		if frame.Batch != nil {
+			s.streamBytes[frame.StreamIndex] += frame.MeasureBytes() * len(encoded) / frameBytes
+		}
+	}
+	s.pending, s.pendingBytes = nil, 0
+	if block.GetCapacity() > site.MaxPooledBlockBytes {
+		return encoded, nil
+	}
+	return encoded, block
 }

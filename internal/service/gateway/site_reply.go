@@ -98,7 +98,7 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	reply.frames = &frameSender{
 		writer: writer, mayCompress: request.AcceptsCompression, cancel: reply.cancel, withholder: site.NewWithholder(request),
 		savesCPU:    g.gate != nil && g.gate.IsShedding() || reply.hasParserBacklog(),
-		streamBytes: make([]int, len(request.Streams)),
+		streamBytes: make([]int, len(request.Streams)), budget: g.encodingBudget,
 	}
 	defer g.replySizes.AddReply(request, reply.frames.streamBytes)
 	writer.Header().Set(site.ReplySizesHeader, g.replySizes.FormatHeader())

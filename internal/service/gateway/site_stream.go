@@ -201,6 +201,7 @@ func (s *siteStream) hasReachedLimit() bool {
 
 func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 	defer s.Release(batch.ByteCount)
+	matches := batch.Matches
 	s.trimSurplus(batch)
 	frame := s.reply.request.NewBatchFrame(s.index, batch)
 	frame.StreamFormat, frame.Batch.ByteCount = s.getReplyFormat(), 0
@@ -225,6 +226,7 @@ func (s *siteStream) sendBatch(batch *iterator.Batch) error {
 		frame.OmitMatches()
 	}
 	s.countBatch(batch)
+	clear(matches) // frame has a copy, and the reader must not keep the rows alive beyond their lease.
 	if s.hasReachedLimit() || s.sent.CountMissingRows(&s.demand) == 0 && !s.mayExtend() {
 		frame.End, s.hasEnded = &site.StreamEnd{Work: s.work.GetTotals()}, true
 	}

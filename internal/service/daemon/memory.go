@@ -6,7 +6,7 @@ import (
 )
 
 // executableBytes estimates the resident pages of the binary, which the Go runtime's limit does not count.
-const executableBytes = 20 << 20
+const executableBytes = 28 << 20
 
 // garbagePercent lets the heap grow to five times the live heap.
 const garbagePercent = 400
@@ -24,6 +24,7 @@ func TuneGarbageCollector(memoryLimit int64) {
 }
 
 // computeRuntimeLimit leaves a sixteenth of memoryLimit for allocations made while a collection is running.
+// The result stays above the share that live memory may reach.
 func computeRuntimeLimit(memoryLimit int64) int64 {
-	return max(memoryLimit/2, memoryLimit-memoryLimit/16-executableBytes)
+	return max(memoryLimit*5/8, memoryLimit-memoryLimit/16-executableBytes)
 }

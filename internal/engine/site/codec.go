@@ -150,9 +150,15 @@ type BlockWriter struct {
 	buffer, compressed []byte
 }
 
-// Grow allocates the space for frames of byteCount bytes at once.
-func (w *BlockWriter) Grow(byteCount int) {
-	w.buffer = slices.Grow(w.buffer, blockHeaderBytes+byteCount)
+// Grow allocates the space for frames of byteCount bytes at once. The block must have no frame yet.
+func (w *BlockWriter) Grow(byteCount int) { w.buffer = resetBlock(w.buffer, byteCount) }
+
+// resetBlock returns buffer with only the space of a header, and the capacity for byteCount further bytes.
+func resetBlock(buffer []byte, byteCount int) []byte {
+	if cap(buffer) < blockHeaderBytes+byteCount {
+		return make([]byte, blockHeaderBytes, blockHeaderBytes+byteCount)
+	}
+	return buffer[:blockHeaderBytes]
 }
 
 // AddFrame appends frame to the block.
@@ -172,11 +178,11 @@ func (w *BlockWriter) TakeBlock(mayCompress bool) []byte {
 	switch frames := w.buffer[blockHeaderBytes:]; {
 	case !mayCompress || len(frames) < minCompressedBlockBytes:
 	case len(frames) <= smallBlockBytes || w.SavesCPU && len(frames) <= maxS2BlockBytes:
-		block = slices.Grow(w.compressed[:0], blockHeaderBytes+s2.MaxEncodedLen(len(frames)))
+		block = resetBlock(w.compressed, s2.MaxEncodedLen(len(frames)))
 		block = block[:blockHeaderBytes+len(s2.Encode(block[blockHeaderBytes:cap(block)], frames))]
 		w.compressed, flags = block, s2Flag
 	default: // Text shrinks to less than half.
-		block = Compress(slices.Grow(w.compressed[:0], blockHeaderBytes+len(frames)/2)[:blockHeaderBytes], frames)
+		block = Compress(resetBlock(w.compressed, len(frames)/2), frames)
 		w.compressed, flags = block, zstdFlag
 	}
 	binary.BigEndian.PutUint32(block, uint32(len(block)-blockHeaderBytes)|flags)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
@@ -43,10 +44,10 @@ func TestFirstReadOfAPageIsRefusedOnlyInTheQueueOfASaturatedSource(t *testing.T)
 				return attempt(ctx)
 			})
 			if test.expectsRefusal {
-				assert.ErrorIs(t, err, errSaturatedSource, name)
+				require.ErrorIs(t, err, errSaturatedSource, name)
 				assert.Equal(t, maxQueueWait, time.Since(startTime), name)
 			} else {
-				assert.NoError(t, err, name)
+				require.NoError(t, err, name)
 			}
 			assert.Equal(t, test.openCount, load.openCount.Load(), name)
 		})

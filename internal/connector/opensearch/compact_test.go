@@ -18,7 +18,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 )
 
-var compactTestWords = strings.Fields("x to ito dana aaab abab ababac stand fist asset offshore kickback 471 123457 11112 v2 müller über дом дада перевод straße é")
+var compactTestWords = strings.Fields("x to ito dana aaab abab ababac stand fist asset offshore kickback 471 123457 11112 0047110815 v2 müller über дом дада перевод straße é")
 
 func compileTermPattern(expressions ...string) *regexp.Regexp {
 	return regexp.MustCompile("^(?s:" + strings.Join(expressions, "|") + ")$")
@@ -47,7 +47,7 @@ func TestCompactFormsAcceptEveryTermWithAFragment(t *testing.T) {
 		for mode := range 4 {
 			isPrefix, readsMarkup := mode&1 == 1, mode&2 == 2
 			word := spelling.ExpandWords(text, isPrefix)[0]
-			plain, compact := buildFragmentRegexps(word, isPrefix, readsMarkup), buildFragmentRegexps(word, isPrefix, readsMarkup)
+			plain, compact := buildFragmentRegexps(word, isPrefix, readsMarkup, false), buildFragmentRegexps(word, isPrefix, readsMarkup, false)
 			compact.applyCompactForms()
 			for slot := range plain.covering {
 				before, after := compileTermPattern(plain.covering[slot]), compileTermPattern(compact.covering[slot], semicolonTermRegexp)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
@@ -61,4 +62,9 @@ func TestWordInsideALongTermIsFound(t *testing.T) {
 			conformance.CompareWithUnpushed(t, f.newSubject(t, keys).OpenConnector(t), queries)
 		})
 	}
+	t.Run("NumberThatEndsWithTheFirstDigitsIsNoHit", func(t *testing.T) {
+		f.createTextIndex(t, "numbers", []string{"3.12 in 2012", "3.12\u200b3457", "123457"})
+		connector := f.newSubject(t, markupKeys+"numbers").OpenConnector(t)
+		assert.Equal(t, []string{"2", "3"}, conformance.ListIDs(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "123457"))))
+	})
 }

@@ -77,7 +77,7 @@ type fragmentRegexps struct {
 }
 
 // buildFragmentRegexps returns nil if an expression would be too long.
-func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup bool) *fragmentRegexps {
+func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup, keepsFormat6Hits bool) *fragmentRegexps {
 	pattern, end, joinedStart := word.Pattern, fragmentEndRegexp, joinedStartRegexp
 	if isASCII(word.Canonical) {
 		end, joinedStart = wordEndRegexp, latinJoinedStartRegexp
@@ -89,6 +89,9 @@ func buildFragmentRegexps(word spelling.Word, isPrefix, readsMarkup bool) *fragm
 	hasRareLetters := rareLetterCount >= minCoveredLetters && !hasDigit(word)
 	if hasRareLetters {
 		indexes = indexes[:min(rareLetterCount, maxRareLetters)]
+	}
+	if strings.Trim(word.Canonical, "0123456789") == "" && !keepsFormat6Hits {
+		indexes = omitLeadingDigits(indexes)
 	}
 	shape := fragmentShape{
 		segments: pattern, coveredIndexes: indexes, end: end, loneCount: len(pattern), loneEnd: wordEndRegexp,
@@ -183,6 +186,16 @@ func selectCoveredLetters(pattern spelling.Pattern, isOpenEnded bool) (indexes [
 		return []int{0}, 0
 	}
 	return indexes[:min(len(indexes), maxCoveredLetters)], len(rareLetters)
+}
+
+// omitLeadingDigits lengthens the first fragment that fragmentRegexps.joined requires. Many terms end with two given digits, as 3.12 and 2012 do.
+func omitLeadingDigits(coveredIndexes []int) []int {
+	const maxFirstIndex = 3
+	for len(coveredIndexes) > minCoveredLetters && slices.Min(coveredIndexes) < maxFirstIndex {
+		slot := slices.Index(coveredIndexes, slices.Min(coveredIndexes))
+		coveredIndexes = slices.Delete(coveredIndexes, slot, slot+1)
+	}
+	return coveredIndexes
 }
 
 // newFragmentAtom returns the atom for each spelling of segment, and for each part of one.

@@ -67,7 +67,7 @@ func (f fixture) testLenientExamples(t *testing.T) {
 }
 
 func (f fixture) testEverySplit(t *testing.T) {
-	words := strings.Fields("x to ito sato stand fist asset 471 v2 fxqzkj intone")
+	words := strings.Fields("x to ito sato stand fist asset 471 047110 v2 fxqzkj intone")
 	var documents, queries []string
 	for _, word := range words {
 		queries = append(queries, word, word+"*")

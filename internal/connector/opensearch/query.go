@@ -22,7 +22,7 @@ func (c *connector) ClassifyPredicate(predicate *query.Predicate) query.Pushdown
 	case predicate.Type == query.Number, predicate.Type == query.Time,
 		c.options.RegexpQueries && predicate.Type == query.Keyword && store.IsWordSearch(predicate) && listNameRegexps(predicate) != nil,
 		c.options.RegexpQueries && predicate.Type == query.Keyword && !store.IsWordSearch(predicate) && formatKeywordRegexp(predicate, 0) != "",
-		c.options.RegexpQueries && predicate.Type == query.Text && listTermRegexps(predicate, map[string]*fragmentRegexps{}) != nil:
+		c.options.RegexpQueries && predicate.Type == query.Text && listTermRegexps(predicate, map[string]*fragmentRegexps{}, true) != nil:
 		return query.PushdownInexact
 	default:
 		return query.PushdownNone

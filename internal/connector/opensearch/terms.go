@@ -97,7 +97,7 @@ func listKeywordTermRegexps(text string, isPrefix bool) []string {
 	if isPrefix {
 		phrase.Operator = query.OpMatchPrefix
 	}
-	return listTermRegexps(&phrase, nil)
+	return listTermRegexps(&phrase, nil, true)
 }
 
 // formatKeywordRegexp returns "" if a match may be missing from an index that lacks the values above ignoreAbove.
@@ -125,7 +125,7 @@ func formatKeywordRegexp(predicate *query.Predicate, ignoreAbove int) string {
 func (b *queryBuilder) buildTextClause(path string, predicates []*query.Predicate) object {
 	terms := make([][]string, len(predicates))
 	for index, predicate := range predicates {
-		terms[index] = listTermRegexps(predicate, b.fragmentsByRegexp)
+		terms[index] = listTermRegexps(predicate, b.fragmentsByRegexp, b.keepsFormat6Hits)
 	}
 	expressions := listUnterminatedRegexps(predicates, b.keepsFormat6Hits)
 	for _, expression := range slices.Concat(terms...) {
@@ -180,7 +180,7 @@ func (b *queryBuilder) buildFormat1TextClause(path string, predicate *query.Pred
 	const maxFormat1WordCount, maxFormat1RegexpCount = 3, 32
 	strict := *predicate
 	strict.IsLenientAtSource = false
-	expressions := listTermRegexps(&strict, nil)
+	expressions := listTermRegexps(&strict, nil, true)
 	expressions = expressions[:min(len(expressions), maxFormat1WordCount, maxFormat1RegexpCount-b.regexpCount)]
 	b.regexpCount += len(expressions)
 	return buildOr(append(buildRegexpClauses(path, longTermRegexp, irregularTermRegexp), buildAnd(buildRegexpClauses(path, expressions...)))...)
@@ -217,14 +217,14 @@ var casePairPattern = regexp.MustCompile(`\[([a-z])[A-Z]\]`)
 
 // listTermRegexps returns expressions that each match a term of every text that satisfies predicate. For a lenient predicate
 // the text may have the fragments of the word instead, which are added to fragmentsByRegexp.
-func listTermRegexps(predicate *query.Predicate, fragmentsByRegexp map[string]*fragmentRegexps) (expressions []string) {
+func listTermRegexps(predicate *query.Predicate, fragmentsByRegexp map[string]*fragmentRegexps, keepsFormat6Hits bool) (expressions []string) {
 	isPrefix := predicate.Operator == query.OpMatchPrefix
 	words := spelling.ExpandWords(predicate.Value, isPrefix)
 	for index, word := range words {
 		pattern := casePairPattern.ReplaceAllString(word.Pattern.FormatRegexp(), "$1")
 		if word.Pattern != nil && len(pattern) <= maxPatternLength && !strings.ContainsFunc(word.Canonical, isUnsafeInTerm) {
 			if predicate.IsLenientAtSource {
-				if fragments := buildFragmentRegexps(word, isPrefix && index == len(words)-1, predicate.ReadsMarkup); fragments != nil {
+				if fragments := buildFragmentRegexps(word, isPrefix && index == len(words)-1, predicate.ReadsMarkup, keepsFormat6Hits); fragments != nil {
 					fragmentsByRegexp[fragments.joined] = fragments
 					expressions = append(expressions, fragments.joined)
 				}

@@ -85,10 +85,15 @@ func (s *scanner) scanUndeclaredEncodings() {
 
 // decodeUTF7 tells a shifted sequence from a word after a plus sign by its padding and by the characters that it gives.
 func decodeUTF7(text string, start int) (decoded string, length int) {
-	const minEncodedBytes, maxEncodedBytes = 3, 256
+	// maxPlusCount bounds the times that a byte of text is read.
+	const minEncodedBytes, maxEncodedBytes, maxPlusCount = 3, 256, 8
 	rest := text[start+1 : min(len(text), start+1+maxEncodedBytes)]
-	for length < len(rest) && ((rest[length]|0x20)-'a' < 26 || isDigitAt(rest, length) || rest[length] == '+' || rest[length] == '/') {
-		length++
+	for plusCount := 0; length < len(rest) && ((rest[length]|0x20)-'a' < 26 || isDigitAt(rest, length) || rest[length] == '+' || rest[length] == '/'); length++ {
+		if rest[length] == '+' {
+			if plusCount++; plusCount > maxPlusCount {
+				return "", 0
+			}
+		}
 	}
 	encoded := rest[:length]
 	isTerminated := strings.HasPrefix(rest[len(encoded):], "-")

@@ -117,6 +117,7 @@ func (r *read) startExchange(admitted grant) *exchange {
 
 func (x *exchange) addRequest(added *request, admitted grant) {
 	added.read, added.grant, added.sendTime, added.lastSendTime = x.read, admitted, admitted.time, admitted.time
+	added.exchange = x
 	added.applyCancellation = func() {}
 	if x.policy.limits.MaxConcurrency > 0 {
 		added.ownSlot = make(chan struct{}, 1)

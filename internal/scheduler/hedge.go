@@ -46,6 +46,9 @@ func (r *read) planHedge() hedgePlan {
 	}
 	p.hedgeBudget.deposit()
 	p.spuriousHedgeBudget.deposit()
+	if r.mayHedgeSlowStart() {
+		p.slowStartBudget.deposit()
+	}
 
 	overdue := max(estimate.Median+max(estimate.Median/10, 4*estimate.Spread), cmp.Or(r.call.MinHedgeDelay, minOverdueDelay))
 	// A late hedge ends overdue-Slack after the page's slowest reply. A fifth of the page's latency is tolerated.
@@ -95,8 +98,14 @@ func (x *exchange) hedgeBeforeTimeout() {
 	}
 }
 
-// startHedge sends the hedge, unless it would have to wait in the queue or the source is timing out.
 func (x *exchange) startHedge() (isSent bool) {
+	isSent = x.sendHedge(&request{isHedge: true})
+	x.hasHedged = x.hasHedged || isSent
+	return isSent
+}
+
+// sendHedge sends hedge, unless it would have to wait in the queue or the source is timing out.
+func (x *exchange) sendHedge(hedge *request) (isSent bool) {
 	p := x.policy
 	if p.breaker.hasTimedOut() {
 		return false
@@ -104,8 +113,7 @@ func (x *exchange) startHedge() (isSent bool) {
 	admitted, isAdmitted := p.queue.tryAcquire(&x.call)
 	if isAdmitted {
 		p.metrics.hedges.Inc()
-		x.hasHedged = true
-		x.hedge = &request{isHedge: true}
+		x.hedge = hedge
 		x.addRequest(x.hedge, admitted)
 		go x.runRequest(x.hedge)
 	}

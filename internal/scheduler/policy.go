@@ -5,7 +5,7 @@
 //
 // A read waits in one queue (queue.go) until the request rate (quota.go), the concurrency limit and, for bulk work,
 // the window of bytes (window.go) admit it. It then has one timeout, which counts only the source's silence
-// (exchange.go), one hedge (hedge.go) and one retry budget (read.go). While the source hangs, the breaker
+// (exchange.go), its hedges (hedge.go, slow_start_hedge.go) and one retry budget (read.go). While the source hangs, the breaker
 // (breaker.go) shortens the timeout.
 package scheduler
 
@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -43,7 +44,9 @@ type Policy struct {
 	smallLatency, largeLatency latency.Estimator
 	forwardedLatency           latency.Estimator
 
-	retryBudget, hedgeBudget, spuriousHedgeBudget *budget
+	retryBudget, hedgeBudget, spuriousHedgeBudget, slowStartBudget *budget
+	// hasContinuations is true once an attempt has taken several requests.
+	hasContinuations atomic.Bool
 }
 
 // New returns the policy for one source.
@@ -58,6 +61,7 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 		queue:               newQueue(settings.Limits, environment, sourceMetrics.queued),
 		retryBudget:         newBudget(retryRatio, retryBurst),
 		hedgeBudget:         newBudget(hedgeRatio, hedgeBurst),
+		slowStartBudget:     newBudget(slowStartHedgeRatio, slowStartHedgeBurst),
 		spuriousHedgeBudget: newBudget(spuriousHedgeRatio, spuriousHedgeBurst),
 	}
 }

@@ -13,9 +13,10 @@ import (
 
 // request is one attempt of a read. It implements source.Monitor.
 type request struct {
-	read    *read
-	grant   grant
-	isHedge bool
+	read                      *read
+	exchange                  *exchange
+	grant                     grant
+	isHedge, isSlowStartHedge bool
 	// releasePermit is nil unless the request holds a permit.
 	releasePermit func()
 	// ownSlot holds a value while a request of the connector uses the slot of grant. It is nil without max_concurrency.
@@ -42,10 +43,10 @@ type progress struct {
 	queuedCount, suspensionCount int
 }
 
-// IsHedge reports whether ctx belongs to an attempt that duplicates another in flight.
+// IsHedge reports whether ctx belongs to an attempt that duplicates another in flight for a reason other than slow start.
 func IsHedge(ctx context.Context) bool {
 	current, isRequest := source.GetMonitor(ctx).(*request)
-	return isRequest && current.isHedge
+	return isRequest && current.isHedge && !current.isSlowStartHedge
 }
 
 // run sends the request, learns from its outcome and releases its grant.
@@ -181,6 +182,7 @@ func (r *request) AdmitRequest(ctx context.Context) error {
 	defer r.updateQueuedCount(-1)
 	defer r.RecordProgress()
 	p, call := r.read.policy, r.read.call
+	p.hasContinuations.Store(true)
 	call.IsContinuation = true
 	if _, err := p.queue.acquire(ctx, &call, r.read.offerTime); err != nil || p.AcquirePermit == nil || p.limits.RequestsPerSecond == 0 {
 		return err

@@ -1,6 +1,7 @@
 package httppool
 
 import (
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -16,6 +17,9 @@ type responseBody struct {
 }
 
 func (b *responseBody) Read(buffer []byte) (length int, err error) {
+	if b.err == nil && b.connection.isCancelled.Load() {
+		return 0, context.Canceled // Close drains the rest.
+	}
 	if b.err == nil {
 		length, b.err = b.content.Read(buffer)
 		if b.err != nil {

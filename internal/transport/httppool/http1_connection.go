@@ -83,6 +83,10 @@ type connection struct {
 
 	// isReceiving is true from the first byte of a response to the next request.
 	isReceiving atomic.Bool
+	// drainGrace, unless 0, is the time.Duration for which a cancellation lets a pending read of the response go on, so that the rest can be drained.
+	drainGrace atomic.Int64
+	// isCancelled is true from such a cancellation to detachContext.
+	isCancelled atomic.Bool
 	// boundInterrupt is the method interrupt.
 	boundInterrupt func()
 	stopInterrupt  func() bool
@@ -263,7 +267,9 @@ func (c *connection) writeAndWait(ctx context.Context, sendTime time.Time) (isSe
 func (c *connection) interrupt() {
 	deadline := time.Now()
 	if c.isReceiving.Load() {
-		deadline = deadline.Add(interruptGrace)
+		grace := time.Duration(c.drainGrace.Load())
+		c.isCancelled.Store(grace > 0)
+		deadline = deadline.Add(max(grace, interruptGrace))
 	}
 	_ = c.socket.SetDeadline(deadline)
 	c.interrupted <- struct{}{}
@@ -273,6 +279,7 @@ func (c *connection) interrupt() {
 func (c *connection) detachContext() {
 	if c.stopInterrupt != nil && !c.stopInterrupt() {
 		<-c.interrupted
+		c.isCancelled.Store(false)
 		_ = c.socket.SetDeadline(time.Time{})
 	}
 	c.stopInterrupt = nil

@@ -8,9 +8,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
-// A request waits for a busy connection if that should save waitDivisor times the wait, and for at most twice that limit. A reply that
-// does not wait opens a further window, which later replies need. journal/decisions/slow-start.md has the measurements.
-const waitDivisor = 3
+// A request waits for a busy connection if that should take less than waitFraction of what it saves, and for at most twice that limit. A
+// reply that does not wait opens a further window, which later replies need. journal/decisions/slow-start.md has the measurements.
+const waitFraction = 1.0 / 3
 
 // transfer is what the pool expects of the reply that a connection waits for. The pool's mutex guards it.
 type transfer struct {
@@ -51,7 +51,7 @@ func (p *http1Pool) acquireFast(ctx context.Context) *connection {
 	index, extraRoundTripCount := p.selectFast(replyBytes, now)
 	if extraRoundTripCount > 0 {
 		waiter := &windowWaiter{replyBytes: replyBytes, extraRoundTripCount: extraRoundTripCount}
-		if maxWait := p.planWait(waiter, now); maxWait > 0 {
+		if maxWait := p.planWait(waiter, p.selectWaitFraction(ctx, waiter), now); maxWait > 0 {
 			if c := p.waitForWindow(ctx, waiter, maxWait); c != nil {
 				return c
 			}
@@ -83,13 +83,14 @@ func (p *http1Pool) selectFast(replyBytes int64, now time.Time) (selectedIndex, 
 	return selectedIndex, countExtraRoundTrips(largestBytes, replyBytes)
 }
 
-// planWait returns the timeout for waiter, or 0 unless more suitable connections are about to be released than requests wait already.
-func (p *http1Pool) planWait(waiter *windowWaiter, now time.Time) (maxWait time.Duration) {
+// planWait returns the timeout for waiter, or 0 unless more suitable connections are released within fraction of their saving than
+// requests wait already.
+func (p *http1Pool) planWait(waiter *windowWaiter, fraction float64, now time.Time) (maxWait time.Duration) {
 	roundTrip := p.getTiming().roundTrip
 	suitableCount := 0
 	for _, c := range p.bulkBusy {
 		savedCount := waiter.extraRoundTripCount - countExtraRoundTrips(c.transfer.nextWindowBytes, waiter.replyBytes)
-		limit := p.replies.estimateSaving(savedCount, roundTrip) / waitDivisor
+		limit := time.Duration(fraction * float64(p.replies.estimateSaving(savedCount, roundTrip)))
 		// A reply that is long overdue may take any time.
 		if savedCount > 0 && c.transfer.endTime.Sub(now).Abs() < limit {
 			suitableCount++
@@ -144,9 +145,11 @@ func (p *http1Pool) startTransfer(ctx context.Context, c *connection, now time.T
 		return
 	}
 	windowBytes, replyBytes := c.window.estimateBytes(now, timing), p.replies.predictBytes(expectedBytes)
+	extraRoundTripCount := countExtraRoundTrips(windowBytes, replyBytes)
+	p.hedgeSlowStart(ctx, c, &windowWaiter{replyBytes: replyBytes, extraRoundTripCount: extraRoundTripCount}, now)
 	c.transfer = transfer{
 		expectedBytes: expectedBytes, nextWindowBytes: computeNextWindow(windowBytes, replyBytes),
-		endTime: now.Add(timing.headerDelay + timing.roundTrip*time.Duration(countExtraRoundTrips(windowBytes, replyBytes))),
+		endTime: now.Add(timing.headerDelay + timing.roundTrip*time.Duration(extraRoundTripCount)),
 	}
 	p.bulkBusy = append(p.bulkBusy, c)
 }
@@ -181,6 +184,7 @@ func (p *http1Pool) measureWindow(c *connection, now time.Time) {
 func (p *http1Pool) endTransfer(c *connection) {
 	if c.transfer.nextWindowBytes > 0 {
 		c.transfer = transfer{}
+		c.drainGrace.Store(0)
 		p.bulkBusy = slices.DeleteFunc(p.bulkBusy, func(other *connection) bool { return other == c })
 	}
 }

@@ -1,16 +1,21 @@
 package gateway_test
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/sim/federation"
 )
 
@@ -34,4 +39,40 @@ func TestOverloadedGatewayNamesNoSource(t *testing.T) {
 
 	require.NoError(t, current.readPage(t.Context()))
 	assert.Len(t, current.rows, 10)
+}
+
+func TestGatewayRefusesPagesThatQueueForASaturatedSource(t *testing.T) {
+	t.Parallel()
+	entry := serveLocalSource(t, newSimulator(t, federation.Settings{"service_time": "50ms"}), mailFields+"limits: {max_concurrency: 1}")
+	opened, err := loadGateway(t, "source_timeout: 10m", entry, io.Discard)
+	require.NoError(t, err)
+	body := encodeSiteRequest("mail", 1, func(request *site.Request) { request.Rank = 1 })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer cancel()
+	replies := make(chan []byte)
+	for range 100 {
+		clients.Go(func() {
+			defer func() { _ = recover() }() // The handler aborts a request whose context has ended.
+			for ctx.Err() == nil {
+				select {
+				case replies <- serveSiteRequest(ctx, opened, []byte(body)):
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	for {
+		select {
+		case reply := <-replies:
+			frames := readFrames(t, body, bytes.NewReader(reply))
+			if failure := frames[len(frames)-1].End.Failure; failure != nil {
+				assert.True(t, failure.ToError().IsGatewaySaturation(), failure.Detail)
+				return
+			}
+		case <-ctx.Done():
+			require.FailNow(t, "no page was refused")
+		}
+	}
 }

@@ -42,7 +42,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | No. | What happens | State |
 | --- | --- | --- |
 | K1 | On 75e3c777, 1 of 12,084 walks of a constantly changing unordered source with fixed pages lost 5 unchanged rows. It fits the limit of two opposite shifts, but ten reruns of the seed did not show it. | Not examined. |
-| K2 | A gateway with `memory_limit: 128MiB` reached 206 to 217 MiB with 32 clients and rows of 200 to 750 KB (162 on 75e3c777, so it got worse). Cause not isolated; the buffers that encode and compress are not leased. | Not examined. |
+| K2 | A gateway with `memory_limit: 128MiB`, 32 clients and rows of 200 to 750 KB reaches 123 to 139 MiB if other processes take its cores, and 120 MiB otherwise. | [Fixed](bugs/gateway/gateway-blocks-exceed-memory-limit.md) but for that excess. |
 | K3 | Four concurrent exports of mails of 1 MB with colored logs took a node to 511 to 561 MiB at the default limit of 512, in 5 of 6 runs. Cause not established; no later measurement is recorded. | Not examined. |
 | K4 | At ten times its peak, a node serves only 13 to 32% of that peak, with a p99 of up to 27 times the floor, also without TLS and with HTTP/2. `overload_collapses_goodput` failed once (22%) beside other load. Cause not isolated. | Not examined. |
 | K5 | One valid request got `internal_error` under overload through gateways. The log was lost; a cut stripe (fixed in ecb161ac) is only the likely cause. | Not examined. |
@@ -114,7 +114,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K83 | No earlier release reads this one's tokens or gateway protocol, so a rollback loses every new bookmark and checkpoint, and a rolling update fails pages. | Breaks no promise. |
 | K84 | With TLS and HTTP/1.1 clients, a node collapses at ten times its peak: it serves 5 to 7% of the peak, and a second caller loses 63 to 81%. | A fix is known. |
 | K85 | Nodes that overload a source without `limits` can drop their bound on its queue, and a light caller waits 4.3 to 6.9 s instead of 2.5 (8 of 345 runs). | A fix is known. |
-| K86 | Gateways queue before they shed: the p99 is 2 to 4 s from 2,000 pages/s, and requests for a saturated source wait up to `source_timeout`. At full size, 7,400 connections left a gateway 54 of 512 MiB, and one site refused 19% of the pages at twice the readers. | A fix is known. |
+| K86 | A gateway that lacks CPU queues for half a second before it sheds, and the p99 at full size was 2 to 4 s from 2,000 pages/s. With TLS, idle connections can take over a quarter of `memory_limit`. | [A saturated source](bugs/gateway/gateway-queues-for-saturated-source.md) and [a costly one](bugs/gateway/costly-source-bounds-federation.md) are fixed. |
 | K87 | A source that times out on one replica fails the pages in flight. A download from a newly frozen replica waits for its timeout. One replica's 503 with `Retry-After` pauses the whole source. | Downloads are fixed. |
 | K88 | Behind a proxy on the node's side of the WAN, trials of parity make a nearly full link worse. | A fix is known. |
 | K89 | Under an undeclared quota, a scan's page takes minutes and is refused with `timeout`. | Not examined. |

@@ -16,6 +16,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [connector-review](connector-review.md) | Reading the connectors against their systems |
 | [connector-round-trips](connector-round-trips.md) | Round trips of the connectors |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 311a144 cost on the main workloads |
+| [costly-sources](costly-sources.md) | A costly source at a site |
 | [directory-and-mysql](directory-and-mysql.md) | The sources `directory` and `mysql` |
 | [export-manifest](export-manifest.md) | Item hashes, originals and the manifest |
 | [export-memory](export-memory.md) | The memory of concurrent exports |

@@ -73,6 +73,9 @@ A window of requests in flight for each site was rejected without a run. Each of
 
 ## What stands in the way
 
+Later work has reduced [the cost of such a source](costly-sources.md), [the wait for a saturated one](../bugs/gateway/gateway-queues-for-saturated-source.md) and
+[the unleased buffers](../bugs/gateway/gateway-blocks-exceed-memory-limit.md). This list describes `e1adfaf4`.
+
 - A gateway learns of overload only from its own CPU, its memory and the size of the replies. The requests for a saturated source with small replies wait for up to `source_timeout`, as they do on a node.
 - Pages for a costly source are refused at random and after a round trip, so their other sites work in vain.
 - The bound of 96 also applies to a source that could serve more, such as a database that is read in pages of 1,000 rows.

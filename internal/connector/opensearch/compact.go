@@ -13,7 +13,7 @@ import (
 //
 // Lucene determinizes an expression and does not minimize it. If two branches can consume the same text, and one ends with ".*", every
 // state of the other is built twice. These forms avoid such branches, and send finite lists as terms. They accept a few other documents,
-// so an interleave that began before token format 7 does not use them (journal/decisions/word-queries-on-opensearch.md).
+// so a walk that began before token format 7 does not use them (journal/decisions/word-queries-on-opensearch.md).
 
 const (
 	asciiWordCharacters = "0123456789abcdefghijklmnopqrstuvwxyz"

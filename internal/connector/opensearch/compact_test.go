@@ -82,12 +82,12 @@ func TestTermListHasTheTermsOfItsExpression(t *testing.T) {
 }
 
 // buildTextQuery returns the query for text on one text field.
-func buildTextQuery(t *testing.T, text string, revision source.RuleRevision) string {
+func buildTextQuery(t *testing.T, text string, order source.Order, revision source.RuleRevision) string {
 	opened := conformance.NewSubject(t, Open, "{name: test, type: opensearch, url: 'http://127.0.0.1:1', index: cases, id_field: key, fields: {body: {type: text}}}").
 		OpenConnector(t)
 	concrete, _ := source.As[*connector](opened)
 	request := conformance.NewRequest(t, opened, text)
-	request.RuleRevision = revision
+	request.Order, request.RuleRevision = order, revision
 	m := &mapping{fieldByPath: map[string]indexedField{"body": {typeName: "text", isSearchable: true, textPath: "body"}}, indexNames: []string{"cases"}}
 	encoded, err := json.Marshal(concrete.buildQuery(m, request))
 	require.NoError(t, err)
@@ -96,18 +96,20 @@ func buildTextQuery(t *testing.T, text string, revision source.RuleRevision) str
 
 // The turns of an interleave count hits, so a stored one must keep its query. The hash is that of the last release with token format 6.
 func TestStoredInterleaveKeepsItsQuery(t *testing.T) {
-	var queries string
 	words := strings.Fields("x ito dana offshore kickback 471 v2 müller дом straße")
-	for _, text := range slices.Concat(words, []string{"pay*", `"wire money"`, strings.Join(words, " OR ")}) {
-		queries += buildTextQuery(t, text, source.RuleRevisionFormat6)
+	for _, order := range []source.Order{source.OrderSource, source.OrderOldest} {
+		var queries string
+		for _, text := range slices.Concat(words, []string{"pay*", `"wire money"`, strings.Join(words, " OR ")}) {
+			queries += buildTextQuery(t, text, order, source.RuleRevisionFormat6)
+		}
+		assert.Equal(t, uint64(0xad7a9257fca5813c), xxh3.HashString(queries), order)
 	}
-	assert.Equal(t, uint64(0xad7a9257fca5813c), xxh3.HashString(queries))
 }
 
 // Each of these makes Lucene build the states of an expression twice.
 func TestWordHasNoAmbiguousExpression(t *testing.T) {
 	for _, text := range compactTestWords {
-		encoded := buildTextQuery(t, text, source.RuleRevisionCurrent)
+		encoded := buildTextQuery(t, text, source.OrderSource, source.RuleRevisionCurrent)
 		assert.NotContains(t, encoded, ")?_?", text)
 		assert.NotContains(t, encoded, afterReferenceRegexp+")?", text)
 		assert.NotRegexp(t, `"value":"\.\*[^"]*\.\*`, encoded, text)

@@ -49,7 +49,8 @@ type queryBuilder struct {
 	// trustsParents is true for an interleave that began before token format 7, whose turns count only the hits
 	// of a query that finds the documents older than a multi-field by its parent.
 	trustsParents bool
-	// keepsFormat6Hits is true for the same walks, and rules out the forms of compact.go.
+	// keepsFormat6Hits rules out the forms of compact.go for a walk that began before token format 7. It holds in every order,
+	// because an interleave can read a source by time.
 	keepsFormat6Hits bool
 	// isFormat1 selects the superset that source.PageRequest.NeedsFormat1Rows asks for.
 	isFormat1 bool
@@ -79,7 +80,7 @@ func (c *connector) buildQuery(m *mapping, request source.PageRequest) object {
 		builder.fragmentClauseCount = maxFragmentClauses - fragmentClauseBudget
 		builder.omitsUnindexedKeywords = request.KeyRules != source.KeyRulesCurrent
 		builder.trustsParents = request.RuleRevision != source.RuleRevisionCurrent && request.Order == source.OrderSource
-		builder.keepsFormat6Hits = builder.trustsParents
+		builder.keepsFormat6Hits = request.RuleRevision != source.RuleRevisionCurrent
 		return builder.buildWithUnindexed(request.Filter)
 	}
 	const maxClauseCount = 1024 // The default of indices.query.bool.max_clause_count.

@@ -19,8 +19,7 @@ func (s *siteStream) dropsSurplus() bool {
 	return s.asked.Class != scheduler.ClassBackground && !s.asked.OmitsContent && len(s.asked.Locators) == 0
 }
 
-// trimSurplus ends batch after the match with which its surplus exceeds maxSurplusBytes. The stream has then served its demand and its
-// goal, so it ends without a further batch of its reader.
+// trimSurplus ends batch after the match with which its surplus exceeds maxSurplusBytes.
 func (s *siteStream) trimSurplus(batch *iterator.Batch) {
 	asked := s.asked
 	if !s.dropsSurplus() || asked.Demand.Goal.IsByKey { // The keys of that surplus give the next horizon, and its content is withheld.
@@ -36,21 +35,23 @@ func (s *siteStream) trimSurplus(batch *iterator.Batch) {
 		switch surplusBytes += len(match.Fields); {
 		case surplusBytes <= maxSurplusBytes:
 		case !asked.HasOrderedKeys():
-			truncateBatch(batch, index+1, s.sent.LowerBound)
+			s.truncateBatch(batch, index+1, s.sent.LowerBound)
 			return
 		case !match.LacksKey: // The key of any other match may exceed those of later rows.
-			truncateBatch(batch, index+1, match.Key)
+			s.truncateBatch(batch, index+1, match.Key)
 			return
 		}
 	}
 }
 
-// truncateBatch ends batch directly after its first matchCount matches, where its Resumer has a checkpoint.
-func truncateBatch(batch *iterator.Batch, matchCount int, lowerBound iterator.Key) {
+// truncateBatch ends batch directly after its first matchCount matches, where its Resumer has a checkpoint. It makes batch the last of the
+// reply, because the reader has passed the other rows.
+func (s *siteStream) truncateBatch(batch *iterator.Batch, matchCount int, lowerBound iterator.Key) {
 	batch.Matches = batch.Matches[:matchCount]
 	batch.RowCount = batch.Matches[matchCount-1].Index + 1
 	if end := slices.IndexFunc(batch.UnreadRows, func(row iterator.UnreadRow) bool { return row.Index >= batch.RowCount }); end >= 0 {
 		batch.UnreadRows = batch.UnreadRows[:end]
 	}
 	batch.LowerBound, batch.IsLast, batch.IsStalled = lowerBound, false, false
+	s.maxReplyCount = 0
 }

@@ -54,6 +54,8 @@ type testServer struct {
 	*httptest.Server
 	table                                   atomic.Pointer[Table]
 	executionCount, dialCount, primingCount atomic.Int64
+	// isBehindProxy hides the sockets from Table.StatePath.
+	isBehindProxy atomic.Bool
 	// intercept, if set, serves the requests for stripes in place of next.
 	intercept atomic.Pointer[func(writer http.ResponseWriter, request *http.Request, next http.HandlerFunc)]
 }
@@ -103,7 +105,13 @@ func startServer(t testing.TB, listener net.Listener, hasTLS bool) *testServer {
 			s.dialCount.Add(1)
 		}
 	}
-	s.Server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: s.table.Load().StatePath(s), ConnContext: AttachSocket, ConnState: countDial, ErrorLog: log.New(io.Discard, "", 0)}}
+	attachSocket := func(ctx context.Context, socket net.Conn) context.Context {
+		if s.isBehindProxy.Load() {
+			return ctx
+		}
+		return AttachSocket(ctx, socket)
+	}
+	s.Server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: s.table.Load().StatePath(s), ConnContext: attachSocket, ConnState: countDial, ErrorLog: log.New(io.Discard, "", 0)}}
 	if hasTLS {
 		s.EnableHTTP2, s.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 		s.StartTLS()
@@ -133,7 +141,7 @@ func newTestClient(t testing.TB, server *httptest.Server) *testClient {
 	c := &testClient{wholePool: httppool.New(options), address: address, maxBytes: 20_000}
 	go c.wholePool.KeepWarm(t.Context())
 	link, pool := NewLink(200*time.Millisecond), c.wholePool.NewHTTP1Client()
-	link.path.load = &loadMeter{}
+	link.path.load, link.path.sharedLoss = &loadMeter{}, &sharedLossMeter{}
 	c.Server = link.AddServer(pool, func(ctx context.Context, query string, header http.Header, body []byte) (*http.Response, error) {
 		return c.postBody(ctx, pool, "/stripe", query, header, body)
 	})

@@ -85,7 +85,7 @@ var ForcesNewLinks atomic.Bool
 // NewLink returns a link without servers. Each must begin a reply at once, and then write at least once in each maxWriteInterval.
 func NewLink(maxWriteInterval time.Duration) *Link {
 	l := &Link{id: rand.Text(), maxWriteInterval: maxWriteInterval, inspectPath: rawconn.InspectPath, maxSpacing: maxSpacing, selectShape: selectShape}
-	l.path.load, l.path.isForced = processLoad, ForcesNewLinks.Load()
+	l.path.load, l.path.sharedLoss, l.path.isForced = processLoad, processLoss, ForcesNewLinks.Load()
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
@@ -178,7 +178,7 @@ func (l *Link) recordHeader(header http.Header, connection usedConnection) {
 		l.path.parityReplyCount = max(l.path.parityReplyCount, statedLossReplyCount)
 	}
 	if connection.isReused {
-		l.path.queue.addHeader(header, now.Sub(connection.sendTime), now)
+		l.path.queue.addHeader(header, now.Sub(connection.sendTime), connection.hasParity, now)
 	}
 }
 
@@ -187,11 +187,13 @@ type usedConnection struct {
 	socket   net.Conn
 	sendTime time.Time
 	isReused bool
+	// hasParity is true if the request is for a stripe of a reply with parity.
+	hasParity bool
 }
 
 // trace returns a context whose request fills c before it is sent.
 func (c *usedConnection) trace(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		*c = usedConnection{socket: info.Conn, sendTime: time.Now(), isReused: info.Reused}
+		c.socket, c.sendTime, c.isReused = info.Conn, time.Now(), info.Reused
 	}})
 }

@@ -6,12 +6,15 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fedsearch/fedsearch/internal/base/rawconn"
 )
 
 var (
@@ -28,6 +31,7 @@ var (
 	burstPacketCount  = flag.Float64("burst", 1, "mean number of consecutive packets that are lost")
 	outage            = flag.Duration("outage", 0, "length of each period in which all packets are lost")
 	megabitsPerSecond = flag.Float64("megabits", 0, "bandwidth of each site")
+	hasProxy          = flag.Bool("proxy", false, "hide the path from both ends, as proxies do")
 )
 
 var selectorByDesign = map[string]func(int, replySize, bool) Shape{
@@ -103,13 +107,18 @@ func BenchmarkPage(b *testing.B) {
 	var servers []*testServer
 	for _, listener := range listeners {
 		server := startServer(b, listener, true)
+		server.isBehindProxy.Store(*hasProxy)
 		servers = append(servers, server)
 		for index := range driver.clientsByNode {
 			client := newTestClient(b, server.Server)
 			client.link.selectShape, client.link.maxSpacing = selectorByDesign[*design], *spacing
 			client.maxBytes = *maxReplyBytes
-			if len(driver.clientsByNode[index]) > 0 { // The links of a node share their load.
-				client.link.path.load = driver.clientsByNode[index][0].link.path.load
+			if *hasProxy {
+				client.link.inspectPath = func(net.Conn) rawconn.Path { return rawconn.Path{} }
+			}
+			if len(driver.clientsByNode[index]) > 0 { // The links of a node share their load and their losses.
+				first := &driver.clientsByNode[index][0].link.path
+				client.link.path.load, client.link.path.sharedLoss = first.load, first.sharedLoss
 			}
 			driver.clientsByNode[index] = append(driver.clientsByNode[index], client)
 		}

@@ -42,6 +42,10 @@ type pathState struct {
 	// load is that of the process, and ownLoad that of this link, whose servers may be overloaded alone.
 	load    *loadMeter
 	ownLoad loadMeter
+	// sharedLoss is that of the process. It does not apply once losslessCount, the replies in stripes since the link's own last loss
+	// while it did, has reached replyCountPerLoss.
+	sharedLoss    *sharedLossMeter
+	losslessCount int
 	// isForced is the value of ForcesNewLinks when the link was created.
 	isForced bool
 	// roundTrip is the least recent time to the header of a reply, as of roundTripTime.
@@ -85,17 +89,20 @@ func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
 	if s.isForced {
 		return true, true
 	}
-	isCongested := s.parityReplyCount > 0 && s.isFull() && s.queue.queuedShare > maxDividedShare
+	isLossy := s.parityReplyCount > 0 || s.roundTrip >= minRoundTrip && s.losslessCount < replyCountPerLoss && s.sharedLoss.isLossy()
+	isCongested := isLossy && s.isFull() && s.queue.queuedShare > maxDividedShare
 	if isCongested || now.Before(s.suspensionEndTime) || s.getLateShare() > minOverloadShare {
 		return false, false
 	}
-	needsParity = s.parityReplyCount > 0 && !s.isFull()
+	needsParity = isLossy && !s.isFull()
 	return needsParity, needsParity || s.isDistant
 }
 
-// isFull reports whether the link has no bandwidth for parity. A path that the kernel does not see leads through a further process, whose
-// delays would pass for a queue.
-func (s *pathState) isFull() bool { return s.isDistant && s.queue.queuedShare > maxQueuedShare }
+// isFull reports whether the link has no bandwidth for parity. Jitter, a busy host and a proxy delay headers too, but not more with parity
+// than without. The parity of one client among many adds no visible delay, so a long queue on a path without a proxy suffices.
+func (s *pathState) isFull() bool {
+	return s.queue.queuedShare > maxQueuedShare && s.queue.isNarrow || s.isDistant && s.queue.queuedShare > maxUnexplainedShare
+}
 
 // getFlushDelay returns what a reply can wait for further writes without a noticeable cost.
 func (s *pathState) getFlushDelay() time.Duration { return min(s.roundTrip/10, maxFlushDelay) }
@@ -147,6 +154,8 @@ func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilt
 		s.recordLoad(outcome.headerDelay)
 	}
 	isLate := outcome.headerDelay > s.roundTrip+s.getLossDelay() || outcome.byteCount <= maxStripeBytes && outcome.longestDelay > s.getLossDelay()
+	s.countSharedReply()
+	s.shareWholeReply(outcome, isLate, filter, now)
 	if !outcome.isReused || isLate && !mayHaveLoss(outcome.path) || !isLate && !outcome.isAnswered {
 		return
 	}
@@ -161,6 +170,33 @@ func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilt
 	s.unconfirmedCount = confirmationReplyCount
 }
 
+func (s *pathState) countSharedReply() {
+	if s.sharedLoss.countReply(); !s.sharedLoss.isLossy() {
+		s.losslessCount = 0
+	}
+}
+
+// shareWholeReply passes a late reply on to sharedLoss once the next reply of its server is prompt, as the previous one was.
+func (s *pathState) shareWholeReply(outcome wholeOutcome, isLate bool, filter *isolationFilter, now time.Time) {
+	switch {
+	case !outcome.isReused:
+	case isLate:
+		group, isLong := s.sharedLoss.addLateReply(now), max(outcome.headerDelay-s.roundTrip, outcome.longestDelay) >= minSharedLossDelay
+		if filter.unsharedGroup = nil; filter.promptCount > 0 && isLong && mayHaveLoss(outcome.path) {
+			filter.unsharedGroup = group
+		}
+	case outcome.isAnswered && filter.unsharedGroup != nil:
+		s.shareLoss(filter.unsharedGroup)
+		filter.unsharedGroup = nil
+	}
+}
+
+func (s *pathState) shareLoss(group *lateGroup) {
+	if s.getLateShare() <= maxDialShare && s.sharedLoss.addLoss(s, group) {
+		s.losslessCount = 0
+	}
+}
+
 // isolationFilter finds the late replies of one server that isolationCount prompt ones precede and follow. A stalled process or a full
 // queue delays all replies.
 type isolationFilter struct {
@@ -168,6 +204,8 @@ type isolationFilter struct {
 	promptCount int
 	lateSocket  net.Conn
 	lateTime    time.Time
+	// unsharedGroup is that of the last reply, if pathState.sharedLoss may count it.
+	unsharedGroup *lateGroup
 }
 
 // addReply reports whether the reply has shown that the last late one was isolated.
@@ -187,6 +225,8 @@ func (f *isolationFilter) addReply(isLate bool, socket net.Conn, now time.Time) 
 // countStripedReply is called before a reply is requested in stripes.
 func (s *pathState) countStripedReply() {
 	s.parityReplyCount = max(s.parityReplyCount-1, 0)
+	s.losslessCount++
+	s.countSharedReply()
 	s.spentReplacements = max(s.spentReplacements-replacementRatio, 0)
 }
 
@@ -224,6 +264,7 @@ func (s *pathState) recordLateStripe() {
 	if s.getLateShare() <= maxDialShare {
 		s.parityReplyCount = min(s.parityReplyCount+replyCountPerLoss, maxReplyCount)
 	}
+	s.shareLoss(nil)
 }
 
 func (s *pathState) suspend(now time.Time) {

@@ -163,7 +163,7 @@ func TestQueueOfTheNetworkStopsTheStripesOfALossyLinkButASlowServerDoesNot(t *te
 	recordHeaders := func(serverDelay, queueDelay time.Duration) (needsParity bool) {
 		header := http.Header{serverDelayHeader: {strconv.FormatInt(serverDelay.Microseconds(), 10)}}
 		for range 2 * queueSampleCount {
-			state.queue.addHeader(header, testRoundTrip+serverDelay+queueDelay, now)
+			state.queue.addHeader(header, testRoundTrip+serverDelay+queueDelay, true, now)
 		}
 		needsParity, needsStripes := state.getNeeds(now)
 		assert.Equal(t, needsParity, needsStripes)

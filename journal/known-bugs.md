@@ -116,7 +116,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K85 | Nodes that overload a source without `limits` can drop their bound on its queue, and a light caller waits 4.3 to 6.9 s instead of 2.5 (8 of 345 runs). | A fix is known. |
 | K86 | A gateway that lacks CPU queues for half a second before it sheds, and the p99 at full size was 2 to 4 s from 2,000 pages/s. With TLS, idle connections can take over a quarter of `memory_limit`. | [A saturated source](bugs/gateway/gateway-queues-for-saturated-source.md) and [a costly one](bugs/gateway/costly-source-bounds-federation.md) are fixed. |
 | K87 | A source that times out on one replica fails the pages in flight. A download from a newly frozen replica waits for its timeout. One replica's 503 with `Retry-After` pauses the whole source. | Downloads are fixed. |
-| K88 | Behind a proxy on the node's side of the WAN, trials of parity make a nearly full link worse. | A fix is known. |
 | K89 | Under an undeclared quota, a scan's page takes minutes and is refused with `timeout`. | Not examined. |
 | K90 | Groups of processes without a link, such as the two fleets of an upgrade, each use a source's whole `limits`. | Not examined. |
 | K91 | In a partition, each group sends at least one request at a time (11 in flight for a limit of 4 in one run). | Not examined. |

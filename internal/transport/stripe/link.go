@@ -178,7 +178,7 @@ func (l *Link) recordHeader(header http.Header, connection usedConnection) {
 		l.path.parityReplyCount = max(l.path.parityReplyCount, statedLossReplyCount)
 	}
 	if connection.isReused {
-		l.path.queue.addHeader(header, now.Sub(connection.sendTime), connection.hasParity, now)
+		l.path.queue.addHeader(header, now.Sub(connection.sendTime), now)
 	}
 }
 
@@ -187,13 +187,11 @@ type usedConnection struct {
 	socket   net.Conn
 	sendTime time.Time
 	isReused bool
-	// hasParity is true if the request is for a stripe of a reply with parity.
-	hasParity bool
 }
 
 // trace returns a context whose request fills c before it is sent.
 func (c *usedConnection) trace(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		c.socket, c.sendTime, c.isReused = info.Conn, time.Now(), info.Reused
+		*c = usedConnection{socket: info.Conn, sendTime: time.Now(), isReused: info.Reused}
 	}})
 }

@@ -98,10 +98,10 @@ func (s *pathState) getNeeds(now time.Time) (needsParity, needsStripes bool) {
 	return needsParity, needsParity || s.isDistant
 }
 
-// isFull reports whether the link has no bandwidth for parity. Jitter, a busy host and a proxy delay headers too, but not more with parity
-// than without. The parity of one client among many adds no visible delay, so a long queue on a path without a proxy suffices.
+// isFull reports whether the link has no bandwidth for parity. A path that the kernel does not see leads through a further process, whose
+// delays would pass for a queue, so it counts only if the link is busy enough to fill one.
 func (s *pathState) isFull() bool {
-	return s.queue.queuedShare > maxQueuedShare && s.queue.isNarrow || s.isDistant && s.queue.queuedShare > maxUnexplainedShare
+	return s.queue.isNarrow() && s.queue.queuedShare > maxQueuedShare && (s.isDistant || s.queue.meanInterval <= maxBusyInterval)
 }
 
 // getFlushDelay returns what a reply can wait for further writes without a noticeable cost.

@@ -163,7 +163,7 @@ func TestQueueOfTheNetworkStopsTheStripesOfALossyLinkButASlowServerDoesNot(t *te
 	recordHeaders := func(serverDelay, queueDelay time.Duration) (needsParity bool) {
 		header := http.Header{serverDelayHeader: {strconv.FormatInt(serverDelay.Microseconds(), 10)}}
 		for range 2 * queueSampleCount {
-			state.queue.addHeader(header, testRoundTrip+serverDelay+queueDelay, true, now)
+			state.queue.addHeader(header, testRoundTrip+serverDelay+queueDelay, now)
 		}
 		needsParity, needsStripes := state.getNeeds(now)
 		assert.Equal(t, needsParity, needsStripes)
@@ -181,6 +181,37 @@ func TestQueueOfTheNetworkStopsTheStripesOfALossyLinkButASlowServerDoesNot(t *te
 	state.queue.queuedShare, state.parityReplyCount = 1, 0
 	_, needsStripes = state.getNeeds(now)
 	assert.True(t, needsStripes, "a queue without a loss")
+}
+
+func TestOnlyALongQueueStopsParity(t *testing.T) {
+	const busyInterval, quietInterval = 20 * time.Millisecond, time.Second
+	for name, test := range map[string]struct {
+		isDistant bool
+		interval  time.Duration
+		// Each element of queuedTenths lasts 200 headers, and says how many of ten have waited.
+		queuedTenths []int
+		needsParity  bool
+	}{
+		"busy host":                       {true, quietInterval, []int{4}, true},
+		"full link":                       {true, quietInterval, []int{8}, false},
+		"full link after the parity ends": {true, quietInterval, []int{8, 4}, false},
+		"link that was full long ago":     {true, quietInterval, []int{8, 0, 0, 0, 4}, true},
+		"full link behind a proxy":        {false, busyInterval, []int{8, 4}, false},
+		"relieved link behind a proxy":    {false, busyInterval, []int{8, 1}, true},
+		"jitter behind a proxy":           {false, quietInterval, []int{8}, true},
+	} {
+		state, now := pathState{load: &loadMeter{}, parityReplyCount: 100, isDistant: test.isDistant}, time.Now()
+		for index := range 200 * len(test.queuedTenths) {
+			delay := testRoundTrip
+			if index%10 >= 10-test.queuedTenths[index/200] {
+				delay += 4 * minQueueDelay
+			}
+			now = now.Add(test.interval)
+			state.queue.addHeader(http.Header{serverDelayHeader: {"0"}}, delay, now)
+		}
+		needsParity, _ := state.getNeeds(now)
+		assert.Equal(t, test.needsParity, needsParity, name)
+	}
 }
 
 func TestServerStatesTheLossOfAllItsDistantSockets(t *testing.T) {

@@ -70,7 +70,7 @@ func (r *stripedReply) receiveStripe(ctx context.Context, asked reference) {
 	if asked.index < asked.shape.countRequestBodies() {
 		header, body = r.request.Header, r.request.Body
 	}
-	connection := usedConnection{hasParity: asked.shape.ParityCount > 0}
+	var connection usedConnection
 	response, err := r.server.post(connection.trace(ctx), asked.formatQuery(), header, body)
 	if err != nil {
 		r.failStripe(err)

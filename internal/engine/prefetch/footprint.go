@@ -1,6 +1,9 @@
 package prefetch
 
-import "github.com/fedsearch/fedsearch/internal/engine/stream"
+import (
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
+)
 
 const (
 	// requestOverheadBytes is the state of a stream and its request, and a stack of 8 KiB, which TLS or a decompressor doubles.
@@ -45,6 +48,12 @@ func (c cost) add(other cost) cost {
 
 func (c cost) isScan() bool {
 	return c.rowCount >= max(minScanRowsPerMatch*c.matchCount, minScanRowCount)
+}
+
+// estimateExtendedRows returns the rows that demand is expected to scan for its MinMatchCount. A lease without them could not grow
+// while other pages are queued, so the page would read its sources in turn and hold its memory for longer.
+func (f Footprint) estimateExtendedRows(demand iterator.Demand) int64 {
+	return min(int64(float64(demand.MinMatchCount)*f.RowsPerMatch), demand.MaxRowCount)
 }
 
 func (f Footprint) estimateCost(rowCount int64) cost {

@@ -210,7 +210,9 @@ func (p *Prefetcher) estimateFirstDemands() (total cost, filterBytes int64, unme
 		}
 		for _, demand := range current.demands {
 			rowCount := current.Definition.EstimateRows(demand.MinRowCount)
-			total = total.add(current.estimateCost(rowCount))
+			demanded := current.estimateCost(rowCount)
+			demanded.heldBytes = current.estimateCost(max(rowCount, current.estimateExtendedRows(demand))).heldBytes
+			total = total.add(demanded)
 			total.requestCount += 1 + (rowCount-1)/int64(max(current.Definition.Capabilities.MaxPageSize, 1))
 		}
 		filterBytes += current.Definition.EstimateFilterBytes()

@@ -81,7 +81,7 @@ func TestEveryWalkKeepsTheRequestBound(t *testing.T) {
 		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
 	}
 	knownbug.Run(t, "is not less than or equal to", func(t *testing.T) {
-		runOnFakeClock(t, "218", func(t *testing.T) { measureBoundedWalks(t, 218, 1.5) })
+		runOnFakeClock(t, "408", func(t *testing.T) { measureBoundedWalks(t, 408, 1.5) })
 	})
 }
 

@@ -14,6 +14,8 @@ const (
 	// minEvidentTies is the number of consumed ties from which their run is expected to go on. A run that holds all
 	// consumed rows is too.
 	minEvidentTies = 3
+	// minScannedTies replaces it in a scan, whose Contract.Window leaves space for shorter runs.
+	minScannedTies = 9
 	// unstableTieOverlap is the overlap that is planned for a reply before its ties, which have no order, are known.
 	unstableTieOverlap = 6
 	// minShiftMargin is the first value of cursorEstimates.earlyMargin, and marginDecay the share that a margin loses
@@ -217,7 +219,11 @@ func (r *cursorReader) getPlannedOverlap() int64 {
 // sendPrefixes sends the requests that obtain opaque cursors inside the reply of read, which is sent for needed.
 func (r *cursorReader) sendPrefixes(read *pendingRead, needed need) {
 	prefixRows, endRows := r.planPrefix(&read.Read, needed), int64(read.Limit)-1
-	if int64(read.FirstNewIndex)+needed.missingRows >= r.getMaxLimit() && r.canStoreFollowingReply() {
+	neededRows := int64(read.FirstNewIndex) + needed.missingRows
+	// A scan that goes on after this reply would otherwise spend a round trip on the cursor at its end.
+	isScanContinued := r.contract.IsFiltered && r.contract.Class != ClassSeekable && prefixRows > 0 &&
+		neededRows > int64(read.Limit) && r.getPlannedOverlap() == 1
+	if isScanContinued || neededRows >= r.getMaxLimit() && r.canStoreFollowingReply() {
 		if read.endPrefix = r.send(r.newRead(read.Cursor, endRows)); prefixRows+maxLazySkip > endRows {
 			return
 		}
@@ -232,8 +238,10 @@ func (r *cursorReader) sendPrefixes(read *pendingRead, needed need) {
 func (r *cursorReader) mayOutgrowReply(read *Read, needed need) bool {
 	tieCount := int64(read.FirstNewIndex)
 	isRunLikely := tieCount >= minEvidentTies || tieCount > 0 && tieCount == r.rowCount
-	return isRunLikely && !r.contract.IsFiltered && r.proof.hasStableOrder() &&
-		tieCount+2*needed.missingRows > r.getMaxLimit()
+	if r.contract.IsFiltered && tieCount < min(minScannedTies, r.rowCount) {
+		return false
+	}
+	return isRunLikely && r.proof.hasStableOrder() && tieCount+2*needed.missingRows > r.getMaxLimit()
 }
 
 // planPrefix returns the limit of a second request beside read that obtains an opaque cursor before the last row that

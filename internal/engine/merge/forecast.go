@@ -3,6 +3,7 @@ package merge
 import (
 	"math"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 )
 
@@ -29,7 +30,12 @@ const (
 	searchGrowth = 0.5
 	// After a page that one source's replies have ended, the next is expected to scan as many rows, and this share of them more.
 	limitedScanMargin = 0.125
+	// From minManySourceCount sources on, a scan asks for rows earlier, because the merge is likely to wait for some slow source
+	// before its next forecast. With fewer sources that costs requests and saves little.
+	minManySourceCount = 8
 )
+
+func (w *Walk) hasManySources() bool { return len(w.inputs) >= minManySourceCount }
 
 // getReplyRows returns the number of new rows in a full reply.
 func (s *Source) getReplyRows() int64 { return int64(max(s.Window, s.MaxLimit)) }
@@ -83,7 +89,10 @@ func (w *Walk) startWithSample(index int, demand iterator.Demand) iterator.Deman
 	case planned.ExtraRowCost > 0:
 		rowCount = min(rowCount, max(w.pageSize, sampleRows/2))
 		demand.MinRowCount = min(demand.MinRowCount, int64(costlyRowGrowth*rowCount))
-	case planned.getReplyRows() <= int64(rowCount): // The next forecast knows the samples of all sources.
+	case planned.getReplyRows() > int64(rowCount):
+	case w.plan.Order == api.OrderInterleave && w.hasManySources(): // The next forecast would wait for the first turns of all sources.
+		return iterator.Demand{MinRowCount: planned.getReplyRows(), MinMatchCount: 1, MaxRowCount: demand.MinRowCount}
+	default: // The next forecast knows the samples of all sources.
 		return iterator.Demand{MinRowCount: planned.getReplyRows()}
 	}
 	return iterator.Demand{MinRowCount: int64(rowCount), MinMatchCount: sampleMatches, MaxRowCount: demand.MinRowCount}

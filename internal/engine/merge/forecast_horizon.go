@@ -20,6 +20,13 @@ const (
 	clusterFactor = 4
 	// paceMargin bounds the horizon, as a multiple of what the last page's pace implies.
 	paceMargin = 1.5
+	// A source with over shareMargin times the mean share of the delivered rows is asked for shareMargin times its share of a page,
+	// and a bursty source for at least minBurstyShare.
+	shareMargin, minBurstyShare = 2, 0.35
+	// maxDenseRowsPerMatch is the number of rows for each match below which a source of a scan is in a cluster of matches.
+	maxDenseRowsPerMatch = 4
+	// minSpacingRows is the least number of rows of a batch from which a spacing is measured.
+	minSpacingRows = 10
 )
 
 // getSpacing returns the estimated difference between the keys of consecutive rows of the source at index, or zero.
@@ -27,11 +34,24 @@ func (m *timeMerge) getSpacing(index int) float64 {
 	spacing := m.state.Sources[index].Spacing
 	if batch := m.inputs[index].batch; batch != nil && !batch.IsLast {
 		spacing = cmp.Or(batch.Spacing, spacing)
+		if planned := m.plan.Sources[index]; spacing == 0 && planned.IsFiltered && !planned.HasRanges && m.hasManySources() {
+			spacing = measureSpacing(batch.Rows)
+		}
 	}
 	if !m.heads[index].Key.HasValue() {
 		return 0
 	}
 	return spacing
+}
+
+// measureSpacing returns the mean difference between the keys of rows, or zero. A stream without ranges reports no spacing, and
+// without one the merge would read such sources in turn, one reply for each forecast.
+func measureSpacing(rows []iterator.ScannedRow) float64 {
+	last := len(rows) - 1
+	if len(rows) < minSpacingRows || !rows[last].Key.HasValue() {
+		return 0
+	}
+	return measureSpan(rows[0].Key, rows[last].Key) / float64(last)
 }
 
 func (m *timeMerge) isScannedByKey(index int) bool {
@@ -127,13 +147,14 @@ func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
 	}
 	if m.missCount > 0 && model.indexes[0] == indexes[0] {
 		if m.inputs[indexes[0]].hasRecentMatches() { // Its spacing has failed, not its rate of matches.
-			m.request(indexes[0], iterator.Demand{MinRowCount: int64(m.plan.Sources[indexes[0]].Window)})
+			window := int64(m.plan.Sources[indexes[0]].Window)
+			m.request(indexes[0], iterator.Demand{MinRowCount: window, ExpectedRowCount: window})
 		} else {
 			horizon = max(horizon, m.findSearchOffset(&model, needed))
 		}
 	}
 	horizon = min(horizon, findOffset(model.rows, float64(m.countReachableRows())))
-	totalRows := 1.0
+	totalRows, shares := 1.0, m.listShares()
 	for _, each := range model.rows {
 		totalRows += each.countBefore(horizon)
 	}
@@ -146,8 +167,24 @@ func (m *timeMerge) forecastHorizon(indexes []int, rowCount int) {
 		if state.HasHead { // Its own matches end the page, however far the others are searched.
 			expected = min(expected, float64(needed*state.EstimateRowsPerMatch(m.plan.Sources[index])))
 		}
-		m.requestRows(index, expected, rows.countBefore(horizon)/totalRows)
+		matchCount := float64(needed * m.getMaxPageShare(index, shares[index], len(indexes)))
+		m.requestRows(index, expected, rows.countBefore(horizon)/totalRows, matchCount)
 	}
+}
+
+// getMaxPageShare returns the share of a page that the source at index may supply whatever its spacing, or zero. It has had
+// share of the rows of sourceCount sources.
+func (m *timeMerge) getMaxPageShare(index int, share float64, sourceCount int) float64 {
+	switch state := &m.state.Sources[index]; {
+	case !state.HasHead:
+	case state.EstimateRowsPerMatch(m.plan.Sources[index]) < maxDenseRowsPerMatch:
+		return 1
+	case state.IsBursty:
+		return min(max(shareMargin*share, minBurstyShare), 1)
+	case float64(share*float64(sourceCount)) > shareMargin:
+		return min(shareMargin*share, 1)
+	}
+	return 0
 }
 
 // hasRecentMatches reports whether the last batch has several matches, of which one is in its second half.
@@ -179,13 +216,16 @@ func (m *timeMerge) hasClusters(indexes []int, walkRowsPerMatch float64) bool {
 
 // requestRows asks the source at index for its expected rows, which are share of all before the horizon. A source that has them
 // all needs no margin, since the horizon follows from its own rows. It asks for a whole reply unless a match is expected within
-// it, since the rows before a match are consumed by this page.
-func (m *timeMerge) requestRows(index int, expected, share float64) {
+// it, since the rows before a match are consumed by this page. Within one reply it also asks for matchCount matches.
+func (m *timeMerge) requestRows(index int, expected, share, matchCount float64) {
 	planned := m.plan.Sources[index]
 	margin := float64(spacingError*expected) + float64(rowMargin*math.Sqrt(expected))
 	rowCount := expected + float64(margin*math.Sqrt(1-share)) + 2
-	rowCount = max(rowCount, min(float64(planned.Window), m.state.Sources[index].EstimateRowsPerMatch(planned)/2))
+	rowCount = max(rowCount, min(float64(planned.Window), max(matchCount, 0.5)*m.state.Sources[index].EstimateRowsPerMatch(planned)))
 	demand := iterator.Demand{MinRowCount: int64(min(rowCount, MaxScannedRows)), ExpectedRowCount: int64(min(expected, MaxScannedRows) / 2)}
+	if m.missCount > 0 { // A further demand is likely, and it starts at the cursor of ExpectedRowCount.
+		demand.ExpectedRowCount = demand.MinRowCount
+	}
 	// Where the rows are further apart than estimated, most of them lie beyond the horizon.
 	head := m.heads[index].Key
 	if end := (iterator.Key{Major: head.Major + uint64(min(rowCount*m.getSpacing(index), 1<<62))}); end.Compare(head) > 0 && len(m.heads) > 1 {

@@ -16,6 +16,9 @@ const (
 	openingRows = 24
 	// minRepliesPerSource may be asked for whatever the budget, since the first turn of a source consumes one of them.
 	minRepliesPerSource = 1.5
+	// The first forecast of a walk may ask for openingRepliesPerSource until it expects openingMargin times the page, since a
+	// sample with matches ends a source's demand.
+	openingRepliesPerSource, openingMargin = 2.5, 1.15
 	// A source whose rows have all matched lately may be at the end of a cluster of matches. It is assumed to reject
 	// clusterMissShare of the share that the whole walk has rejected, and at least baseMissRate.
 	clusterMissShare, baseMissRate = 0.1, 0.02
@@ -94,7 +97,14 @@ func (f *turnForecast) isSufficient() bool {
 	return f.expected-float64(matchMargin*math.Sqrt(f.variance)) > float64(f.rowCount+f.spareCount)-1 ||
 		f.expected > float64(maxTurnExcess*float64(f.rowCount))+float64(turnMatches+f.spareCount) ||
 		f.scannedRows >= f.walk.countReachableRows()+f.walk.options.ReadAhead ||
-		f.replyCount > max(f.budget.getMaxReplies(f.expectedReplyCount, f.sourceCount), minRepliesPerSource*f.sourceCount)
+		f.replyCount > max(f.budget.getMaxReplies(f.expectedReplyCount, f.sourceCount), f.getMinRepliesPerSource()*f.sourceCount)
+}
+
+func (f *turnForecast) getMinRepliesPerSource() float64 {
+	if f.walk.hasManySources() && f.walk.state.RowOffset == 0 && f.walk.scannedRows == 0 && f.expected < float64(openingMargin*float64(f.rowCount)) {
+		return openingRepliesPerSource
+	}
+	return minRepliesPerSource
 }
 
 // addTurn adds the next turn of the source at index, which has consumed turnRows rows and turnMatches matches of

@@ -19,3 +19,8 @@ The figures are for OpenSearch 3.5 on an overloaded machine, in three alternatin
 
 A request takes about half as long, but a walk needs 1.7 to 14 times as many, so the change was dropped. The fragments cannot be left out: `3.12`, U+200B, `3457` matches
 123457, and has the same terms and positions as `3.12 3457`. `regexp_queries: false` avoids the expressions, and reads every document.
+
+## A second attempt: unambiguous expressions
+The expressions for a number took six times as long to compile as those for a word. With [other forms](../../decisions/word-queries-on-opensearch.md#unambiguous-expressions), a request for 20 numbers on 100,000 tickets
+takes 0.45 to 0.8 s of the server's CPU instead of 1.7 to 2.1, against 0.25 s for 20 words. It still has 279 expressions, and every one of those tickets is a hit, as it was before. A number is also searched with
+grouped digits, as in `123,457`, and a list pools those groups of two or three digits. Separate clauses for them would take 41 expressions a number.

@@ -92,7 +92,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K54 | A long keyword beside a shorter one in an array is missed if it was indexed before `ignore_above` was raised. | No fix exists, or an attempt failed. |
 | K55 | A number in Java's syntax, such as `12f`, is no possible match of a comparison that 12 fails. | Breaks no promise. |
 | K56 | An index with a read block behind an alias without a wildcard refuses the whole source. | Not examined. |
-| K57 | A list of numbers is up to 150 times slower than words on OpenSearch, and can time out. | Not examined. |
+| K57 | A list of numbers is up to 150 times slower than words on OpenSearch, and can time out. | [A request is three times as fast, and the list still selects most documents.](bugs/opensearch/opensearch-lists-time-out.md) |
 | K58 | With several hosts in a `dsn`, a failover to a lagging standby omits rows with no sign, unless `target_session_attrs=primary` is set. MySQL lists hosts in the same way. | A standby with a slow or silently broken link, and a MySQL replica without `read_only`, are not noticed. |
 | K59 | A database pool whose connections are all dead and busy waits for their timeouts. A host that accepts logins and hangs on queries is not passed over. | A fix is known. |
 | K62 | A false `pushdown`, `null_keys`, order, `response.max_results` or `credentials_check` loses rows with no sign. `check` tests only a sample, and a catch-up misses the rows of a false `pushdown` too. | No fix exists, or an attempt failed. |

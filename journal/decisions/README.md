@@ -89,6 +89,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [site-reply](site-reply.md) | What a site's reply holds, and when it is sent |
 | [site-request](site-request.md) | A site is one request |
 | [slow-start](slow-start.md) | Slow start, and the connections of a large fleet |
+| [direct-windows](direct-windows.md) | Congestion windows of sources that are read directly |
 | [source-contract](source-contract.md) | A source declares where its rows without a time sort |
 | [source-health](source-health.md) | Source health |
 | [source-owners](source-owners.md) | Source owners |

@@ -78,6 +78,8 @@ The second and third rows are three runs of the benchmark of `scripts/compare-re
 
 ## Sources that are read directly
 
+[A later entry](direct-windows.md) replaces the choice that this section describes.
+
 A node cannot divide the reply of a source. It can only choose a connection whose window is still open, and Linux halves one after 200 ms without a request.
 One pool read replies of 18 to 60 KB at 230 ms, over HTTP/1.1. Each cell has the share of replies above 1.3 round trips.
 

@@ -72,6 +72,7 @@ func TestEveryInterfaceIsCarriedOrLocal(t *testing.T) {
 	}
 	coverage{
 		carried: "Connector PredicateClassifier Counter RecordReader ScopeDescriber ScopeFetcher ValueLister",
-		local:   "Warmer AccountHolder BacklogCounter ConnectionLimiter Diagnoser MemoryAccount Monitor DatasetNamer CursorExpander PushdownExplainer ReadObserver",
+		local: "Warmer AccountHolder BacklogCounter ConnectionLimiter Diagnoser MemoryAccount Monitor DatasetNamer CursorExpander PushdownExplainer ReadObserver " +
+			"ConnectionClaimer SlowStartHedger",
 	}.check(t, "package source", names)
 }

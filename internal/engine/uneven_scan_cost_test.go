@@ -51,6 +51,11 @@ func TestUnevenScanCost(t *testing.T) {
 			name: "first page of newest, without ranges", query: "text:zebra", order: api.OrderNewest, sourceCount: 30, defaults: withoutRanges,
 			endPage: 1, maxRoundTrips: 16, maxRequests: 800,
 		},
+		{
+			name: "newest, with inexact ranges and small replies", query: "time>=2023-01-01 time<2023-06-01", order: api.OrderNewest, sourceCount: 2,
+			defaults:  federation.Settings{"row_count": 300_000, "max_page_size": 25, "fixed_page_size": true, "field_pushdown": map[string]string{"time": "inexact"}},
+			firstPage: 1, endPage: 20, maxRoundTrips: 1.2, maxRequests: 8,
+		},
 	} {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()

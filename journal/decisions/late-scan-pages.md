@@ -11,7 +11,7 @@ late, and not 28%. Its first page needs 123 requests, where the floor counts 7.
 
 ## Changes
 
-Each gain is that of the change by itself, on the seeds up to 32.
+Each gain is that of the change by itself, on the seeds up to 32 unless the row names others.
 
 | Cause | Change | Gain | Cost |
 | --- | --- | --- | --- |
@@ -20,6 +20,7 @@ Each gain is that of the change by itself, on the seeds up to 32.
 | A stream without ranges has no spacing, so a time order read such sources in turn. | The merge measures the spacing of the last batch. | First pages of `zebra`: 13.6 to 11.7 round trips, and 8% fewer requests. | With 4 sources it cost up to 4% more requests, so it starts at 8. |
 | Such a stream spent a round trip on the cursor at the end of a reply. | A demand that goes on requests that cursor beside the reply. | `otter` in `newest`: 6.3% to 4.3% late. | None measured. Seekable sources lost by it. |
 | A scan in a long run of ties had no cursor. | It obtains one from 9 consumed ties on. | 30 sources with dates: 1.60 to 1.39 round trips. | Under 1% more requests. From 3 ties on, short runs cost 11% more. |
+| In a time order, a source with an inexact filter was asked for one reply, although nearly all of its rows match. | It is asked for all replies that its likely rows take. | 2 to 8 sources with fixed pages of 25, on the seeds from 101: 3.1% to 0.2% late, and 16% to 0% in pages of 150. | 5.8 to 6.8 requests, and 12.0 to 20.6, which is 2.4 times the plain reader's. Exact sources take 20.8. Without a margin it took 16.8, and 9% were late. |
 | A new scan was admitted with the memory of its samples, and could not grow beside a queue. | The lease includes the rows that the demands are expected to add. | Pages/s under overload: 5 to 11 with 256 MiB, and 2 to 5 with 128 MiB. | With 512 MiB and 50 readers, 31 to 24: such leases had grown beyond the scans' share. |
 
 ## Results

@@ -53,7 +53,23 @@ func (c *connector) readPastHiddenRows(ctx context.Context, sent call) (*page, e
 	if read, err = c.readPage(ctx, read.sent); err != nil || len(read.items) > 0 { // Rows may have arrived or moved since.
 		return read, err
 	}
+	if isRepeated, err := c.isRepeatedBeyondEnd(ctx, probes[index]); isRepeated || err != nil {
+		return read, err
+	}
 	return probes[index], nil
+}
+
+// isRepeatedBeyondEnd reports whether a much greater offset gives a row of probe too. Some APIs answer every offset that exceeds
+// the length of a list with its first or its last page.
+func (c *connector) isRepeatedBeyondEnd(ctx context.Context, probe *page) (bool, error) {
+	sent := probe.sent
+	sent.offset += 2 * int64(sent.limit) // An insertion can move a row of probe into the adjacent page.
+	distant, err := c.readPage(ctx, sent)
+	if err != nil {
+		return false, ignoreRejection(err)
+	}
+	ids := c.listIDs(probe)
+	return slices.ContainsFunc(c.listIDs(distant), func(id string) bool { return slices.Contains(ids, id) }), nil
 }
 
 // confirmShortPageEnd sets read.isLast if read is short, only an empty page can show the end, and the next page is empty. The engine
@@ -87,10 +103,12 @@ func (c *connector) excludesShift(ctx context.Context, read *page) (bool, error)
 	if read.sent.offset == 0 || len(repeated.items) > rowCount { // A longer reply shows that the API has not cut read.
 		return true, nil
 	}
-	if rowCount < 2 {
-		return false, nil
-	}
 	overlap := read.sent
+	if rowCount < 2 { // No later offset shares a row, so an earlier one must give the longer reply.
+		overlap.offset--
+		longer, err := c.readPage(ctx, overlap)
+		return err == nil && len(longer.items) > 1, err
+	}
 	overlap.offset++ // This reply has space for the row after the last one.
 	shifted, err := c.readPage(ctx, overlap)
 	return err == nil && slices.Equal(c.listIDs(shifted), ids[1:]), err

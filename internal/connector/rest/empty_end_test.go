@@ -107,3 +107,59 @@ func TestDeletionAndInsertionAroundAnEmptyReplyEndNoRange(t *testing.T) {
 		}
 	}
 }
+
+func TestListEndsAlthoughItsAPIRepeatsRowsBeyondTheEmptyReply(t *testing.T) {
+	t.Parallel()
+	const rowCount = 40
+	for _, style := range []string{"offset", "page", "time"} {
+		for _, repeatsLastPage := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, repeats the last page: %t", style, repeatsLastPage), func(t *testing.T) {
+				mock := &sortedAPI{rows: listSortedRows(0, rowCount, 1)}
+				server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+					reply, limit := mock.serve(writer, request).(object), readInteger(request, "limit")
+					if total := reply["total"].(int); readInteger(request, "offset")+max(readInteger(request, "page")-1, 0)*limit > total {
+						request.Form.Del("page")
+						if request.Form.Del("offset"); repeatsLastPage {
+							request.Form.Set("offset", fmt.Sprint(max(total-limit, 0)))
+						}
+						reply = mock.serve(writer, request).(object)
+					}
+					return object{"rows": reply["rows"]}
+				})
+				node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, formatEmptyPageEntry(style, false)})
+				for _, order := range engineOrders {
+					newPageReader(order, 50).requireAllRows(t, node, mock.listIDs())
+				}
+			})
+		}
+	}
+}
+
+func TestLastReplyOfOneRowLeavesTheSourceVerified(t *testing.T) {
+	t.Parallel()
+	entry := strings.Replace(formatEmptyPageEntry("time", true), "max_page_size: 20", "max_page_size: 10", 1)
+	for rowCount := 1; rowCount <= 45; rowCount++ {
+		mock := &sortedAPI{rows: listSortedRows(0, rowCount, 1)}
+		node := newEngine(t, token.GenerateKey(), sourceEntry{startAPI(t, mock.serve).url, entry})
+		reader := newPageReader(api.OrderOldest, 13)
+		reader.requireAllRows(t, node, mock.listIDs())
+		require.False(t, reader.isUnverified, "a list of %d rows is unverified", rowCount)
+	}
+}
+
+func TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies(t *testing.T) {
+	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) {
+		mock := &sortedAPI{rows: listSortedRows(0, 90, 3)}
+		visibleIDs := slices.DeleteFunc(mock.listIDs(), func(id string) bool { return strings.ContainsAny(id[len(id)-1:], "126") })
+		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			rows := mock.serve(writer, request).(object)["rows"].([]object)
+			return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return !slices.Contains(visibleIDs, fmt.Sprint(row["id"])) })}
+		})
+		node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, formatEmptyPageEntry("time", true)})
+		for _, order := range engineOrders {
+			for _, pageSize := range []int{5, 13, 50} {
+				newPageReader(order, pageSize).requireAllRows(t, node, visibleIDs)
+			}
+		}
+	})
+}

@@ -371,14 +371,14 @@ func (p *mixedProof) recordRunStart(earlier []ScannedRow, result outcome) {
 
 func (p *mixedProof) listRepeats(rows []ScannedRow) []bool {
 	mayRepeat := p.keyed.listRepeats(completeKeys(rows, 0, p.keyed.key))
-	// The rows of an unread gap precede the first greater key.
-	isInGap := p.keyed.repeats == unreadGapRepeats
+	// The rows of an unread gap precede the first row with a key.
+	isInGap := p.keyed.repeats == unreadGapRepeats && p.keyed.tieCount == p.trailCount
 	for index := 0; index < len(rows) && (p.marksUnkeyed || isInGap); index++ {
 		if mayRepeat == nil {
 			mayRepeat = make([]bool, len(rows))
 		}
 		mayRepeat[index] = mayRepeat[index] || lacksKey(rows[index])
-		isInGap = isInGap && (lacksKey(rows[index]) || rows[index].Key == p.keyed.key)
+		isInGap = isInGap && lacksKey(rows[index])
 	}
 	return mayRepeat
 }

@@ -115,6 +115,7 @@ func TestTimeOrderOverManyScannedSourcesHasEveryRow(t *testing.T) {
 		{layout: "1-2-", query: "*", sourceCount: 180, rowCount: 4},
 		{layout: "123", query: "*", sourceCount: 260, rowCount: 3},
 		{layout: "123", query: "*", sourceCount: 600, rowCount: 3},
+		{layout: "12-3", query: "*", sourceCount: 500, rowCount: 4, mayBeListed: true},
 		{layout: "-1-2-", query: "*", sourceCount: 500, rowCount: 5, mayMark: true, mayBeListed: true},
 		{layout: "1-23-45", query: "tag:odd", sourceCount: 500, rowCount: 3, mayMark: true, mayBeListed: true},
 	} {

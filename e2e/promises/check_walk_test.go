@@ -258,9 +258,13 @@ func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow)
 		c.addEvidence(promiseExactlyOnce, "rows repeated in unverified ties", 1)
 	case isUnmarkedRepeat:
 		c.rejectReply(e, promiseExactlyOnce, "%v is repeated without may_repeat", received.row)
+	case state.isBackward && received.isLate && !received.mayRepeat:
+		c.rejectReply(e, promiseExactlyOnce, "%v is late on a previous page, but lacks may_repeat", received.row)
 	case !received.mayRepeat:
 	case slices.Contains(state.after.restarted, received.source.name):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat after a restart", 1)
+	case state.isBackward && received.isLate && (received.insertTick > state.after.firstTick || state.after.hasIncompletePage):
+		c.addEvidence(promiseExactlyOnce, "rows with may_repeat that are late on a previous page", 1)
 	case !received.source.hasChangedRows(state.after.firstTick, e.lastTick):
 		c.rejectReply(e, promiseExactlyOnce, "%v has may_repeat, but its source has not changed", received.row)
 	case e.isExport && slices.ContainsFunc(state.after.rows, received.isOtherVersion):

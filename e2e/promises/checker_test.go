@@ -100,6 +100,8 @@ func TestCheckerDetectsEachCorruptionOfAHistory(t *testing.T) {
 		{promiseExactlyOnce, "never delivered", func(h *sampleHistory) { h.second.info.NextPageToken = "" }},
 		{promiseExactlyOnce, "repeated without may_repeat", func(h *sampleHistory) { h.last.rows[0] = h.first.rows[0] }},
 		{promiseExactlyOnce, "has may_repeat", func(h *sampleHistory) { h.last.rows[0].mayRepeat = true }},
+		{promiseExactlyOnce, "lacks may_repeat", func(h *sampleHistory) { h.previous.rows[0].isLate = true }},
+		{promiseExactlyOnce, "has may_repeat", func(h *sampleHistory) { h.previous.rows[0].isLate, h.previous.rows[0].mayRepeat = true, true }},
 		{promiseExactlyOnce, "row_offset is", func(h *sampleHistory) { h.last.info.RowOffset++ }},
 		{promiseExactlyOnce, "does not match", func(h *sampleHistory) { h.first.search.query = queries[1] }},
 		{promiseExactlyOnce, "no selected source had", func(h *sampleHistory) {

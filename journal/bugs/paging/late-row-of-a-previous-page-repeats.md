@@ -6,3 +6,5 @@
 - **Fix:** A late row of a previous page has `may_repeat`. The following page cannot know of it, so the first copy has the mark.
 - **Cost:** None.
 - **Test:** `TestRowInsertedAtATurnRepeatsOnlyWithAMark`.
+
+The promise check did not know this mark, and so failed about one run in six of `TestPromisesHoldForAThousandSourcesWhileTheCatalogChanges`. It now requires the mark, and accepts it only where it accepts `late`.

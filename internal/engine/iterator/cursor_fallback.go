@@ -64,9 +64,9 @@ func (r *cursorReader) planFallbacks(head *pendingRead) {
 	if !isFirst || !r.needed.canFallBack || r.hint.isStalled() || r.hint.next.Valid || len(r.readAhead) > 0 {
 		return
 	}
-	longer := r.planLongerRead(head, widenForShortReplies(r.needed.missingRows))
-	planned.longest = r.planLongestRead(head, longer)
-	planned.reads = [...]*pendingRead{CauseShift: r.planShiftedRead(), CauseShortReply: longer, CauseMissingRows: planned.longest}
+	longer, longest := r.planLongerReads(head)
+	planned.longest = longest
+	planned.reads = [...]*pendingRead{CauseShift: r.planShiftedRead(), CauseShortReply: longer, CauseMissingRows: longest}
 	planned.isOpen = policy != nil
 	for cause, read := range planned.reads {
 		if read != nil {
@@ -120,7 +120,7 @@ func (r *cursorReader) takeFallback(head *pendingRead) *pendingRead {
 		head = reads[cause]
 	}
 	longest := reads[CauseMissingRows]
-	if clear(reads[:]); cause == int(CauseShortReply) {
+	if clear(reads[:]); cause == int(CauseShortReply) && longest != head {
 		reads[CauseMissingRows] = longest
 	}
 	return head

@@ -6,8 +6,9 @@ import "cmp"
 // same cursor with a greater limit. Unlike a read from the next cursor, it can be sent early, as a fallback.
 
 const (
-	// minFallbackFactor is the least ratio between the limits of a fallback and of the read that it repeats.
-	minFallbackFactor = 2
+	// minFallbackFactor is the least ratio between the limits of a fallback and of the read that it repeats, and
+	// minLongestFactor that of the last fallback.
+	minFallbackFactor, minLongestFactor = 2, 1.25
 	// The fallback for CauseMissingRows asks for longestReadFactor times the missing rows, and at least for minLongestRows.
 	// It is dropped if the first reply shows that its matches would exceed maxLongestBytes.
 	longestReadFactor, minLongestRows, maxLongestBytes = 48, 256, 768 << 10
@@ -16,26 +17,26 @@ const (
 	halfReplyWeight = 2.0 / shortReplyFactor
 )
 
-// planLongerRead returns head with a limit of newRows rows after the position, or nil if that is not much greater.
-func (r *cursorReader) planLongerRead(head *pendingRead, newRows int64) *pendingRead {
-	limit := r.clampLimit(int64(head.FirstNewIndex) + newRows)
-	if limit < minFallbackFactor*head.Limit || r.contract.HasStableCursors() || !r.proof.hasStableOrder() ||
-		r.hint.estimates.hasReplyCap {
-		return nil
+// planLongerReads returns the fallbacks that repeat head, for CauseShortReply and for CauseMissingRows. Either may be
+// nil, and one read may serve both.
+func (r *cursorReader) planLongerReads(head *pendingRead) (longer, longest *pendingRead) {
+	if r.contract.HasStableCursors() || !r.proof.hasStableOrder() || r.hint.estimates.hasReplyCap {
+		return nil, nil
 	}
-	read := &pendingRead{Read: head.Read}
-	read.Limit = limit
-	return read
-}
-
-// planLongestRead returns the last read that repeats head, or nil. longer, which may be nil, is the one before it.
-func (r *cursorReader) planLongestRead(head, longer *pendingRead) *pendingRead {
-	newRows := max(longestReadFactor*r.needed.missingRows, minLongestRows) + r.hint.estimates.lateMargin
-	longest := r.planLongerRead(head, newRows)
-	if longest != nil && longer != nil && longest.Limit <= longer.Limit && r.proof.canReopen() {
-		return nil
+	repeatHead := func(newRows int64, minFactor float64) *pendingRead {
+		read := &pendingRead{Read: head.Read}
+		if read.Limit = r.clampLimit(int64(head.FirstNewIndex) + newRows); float64(read.Limit) < minFactor*float64(head.Limit) {
+			return nil
+		}
+		return read
 	}
-	return longest
+	missingRows := r.needed.missingRows
+	longer = repeatHead(widenForShortReplies(missingRows), minFallbackFactor)
+	longest = repeatHead(max(longestReadFactor*missingRows, minLongestRows)+r.hint.estimates.lateMargin, minLongestFactor)
+	if longer != nil && longest.Limit < minFallbackFactor*longer.Limit {
+		return longest, longest
+	}
+	return longer, longest
 }
 
 // selectLongerRead reports whether the next read is a fallback that repeats read. The reply of read ends the buffer,

@@ -96,10 +96,10 @@ func (r *cursorReader) isKnownJoin(read *pendingRead, first int) bool {
 		r.proof.hasStableOrder() && len(r.listJoins(first, replyStart, false)) == 1
 }
 
-// trimPageEnd drops the cursor of the next page from h, unless remainingRows rows of this one are left for about two
+// trimPageEnd drops the cursor of the next page from h, unless remainingRows rows of this one are left for about three
 // resumes that consume consumedRows each.
 func (h *cursorHint) trimPageEnd(remainingRows, consumedRows int) {
-	if remainingRows == 0 || remainingRows >= 3*max(consumedRows, minPageEndDistance) {
+	if remainingRows == 0 || remainingRows > 3*max(consumedRows, minPageEndDistance) {
 		h.estimates.pageEnd.cursor = source.Cursor{}
 	}
 }

@@ -142,7 +142,7 @@ func (r *cursorReader) planReads(needed need) []*Read {
 		r.planned = append(r.planned, &read.Read)
 	}
 	for cause, read := range r.fallbacks.reads {
-		if read != nil && r.fallbacks.isSent[cause] {
+		if read != nil && r.fallbacks.isSent[cause] && !slices.Contains(r.planned, &read.Read) {
 			r.planned = append(r.planned, &read.Read)
 		}
 	}

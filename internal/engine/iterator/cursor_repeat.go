@@ -264,6 +264,9 @@ func (r *cursorReader) planSuccessorRead(delivered *pendingRead, rowCount int) (
 		return r.takeFallback(delivered), int(hint.skip)
 	case hint.next.Valid && delivered.neighbor != nil && rowCount == len(delivered.reply.Rows):
 		return delivered.neighbor, 0
+	case hint.next.Valid && len(r.readAhead) > 0 && r.readAhead[0].Cursor == hint.next && r.readAhead[0].reply == nil &&
+		r.contract.Capabilities.FixedPageSize:
+		return r.readAhead[0], 0
 	case hint.next.Valid:
 		hint.cursor, hint.skip = hint.next, 0
 	case r.contract.IsAddressable():

@@ -11,6 +11,8 @@ const (
 	// maxLazySkip is the number of rows that an opaque cursor may lag behind its position before a second request moves
 	// it. journal/decisions/positions.md has the measurements.
 	maxLazySkip = 4
+	// maxWidenedLazySkip replaces it for a stream that has needed longer replies. That saves the requests of its fallbacks.
+	maxWidenedLazySkip = 24
 	// minEvidentTies is the number of consumed ties from which their run is expected to go on. A run that holds all
 	// consumed rows is too.
 	minEvidentTies = 3
@@ -184,7 +186,9 @@ func (r *cursorReader) planRead(hint *cursorHint, missingRows int64) *pendingRea
 // widenRequest returns the number of new rows to ask for in order to get missingRows.
 func (r *cursorReader) widenRequest(missingRows int64) int64 {
 	if r.hint.estimates.shortReplyCountdown > 0 || r.hint.stall.length > 0 {
-		missingRows = widenForShortReplies(missingRows)
+		if missingRows = widenForShortReplies(missingRows); minFallbackFactor*missingRows > r.getMaxLimit() {
+			missingRows = max(missingRows, r.getMaxLimit()) // That costs less than a fallback.
+		}
 	}
 	if r.contract.HasTightQuota && r.contract.IsFiltered {
 		missingRows = max(missingRows, int64(r.contract.Window))
@@ -262,15 +266,23 @@ func (r *cursorReader) planPrefix(read *Read, needed need) int64 {
 	if needed.missingRows <= newRows || needed.consumedRows > 0 {
 		newRows = min(newRows, needed.consumedRows)
 	}
-	lazySkip := r.getMaxLimit() / 4
-	if !r.contract.HasTightQuota {
-		lazySkip = min(lazySkip, maxLazySkip)
-	}
 	prefixRows := int64(read.FirstNewIndex) + newRows - r.getPlannedOverlap()
-	if newRows > 0 && prefixRows >= lazySkip {
+	if newRows > 0 && prefixRows >= r.getLazySkip() {
 		return prefixRows
 	}
 	return 0
+}
+
+// getLazySkip returns the number of rows by which an opaque cursor may lag.
+func (r *cursorReader) getLazySkip() int64 {
+	switch estimates, lazySkip := &r.hint.estimates, r.getMaxLimit()/4; {
+	case r.contract.HasTightQuota:
+		return lazySkip
+	case estimates.shortReplyCountdown > 0 || estimates.lateMargin > 0:
+		return min(lazySkip, maxWidenedLazySkip)
+	default:
+		return min(lazySkip, maxLazySkip)
+	}
 }
 
 // collectPrefixes adds to the buffer the cursors inside the reply of read.

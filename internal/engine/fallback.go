@@ -11,6 +11,9 @@ const (
 	// A source gets its fallback reads early if minFallbackShare of its recent resumes have needed one. The counts start
 	// with priorResumeCount resumes, and are halved at maxResumeCount.
 	minFallbackShare, priorResumeCount, maxResumeCount = 0.01, 8, 512
+	// maxLongestReadBytes bounds the bytes a second of the fallbacks for iterator.CauseMissingRows that a node sends early.
+	// They are the longest, and under load would delay more pages than they save a round trip.
+	maxLongestReadBytes = 32 << 20
 	// needUnit is the value of one resume in fallbackHistory.neededCounts.
 	needUnit = 4
 	// maxHiddenLatencyShare is the share of the slowest source's latency up to which two round trips to another delay no page much.
@@ -29,7 +32,7 @@ type fallbackPolicy struct {
 	source *boundSource
 }
 
-func (p fallbackPolicy) SendsEarly(cause iterator.FallbackCause) bool {
+func (p fallbackPolicy) SendsEarly(cause iterator.FallbackCause, rowCount int) bool {
 	history := &p.source.fallbacks
 	if float64(history.neededCounts[cause].Load())/needUnit < minFallbackShare*float64(history.resumeCount.Load()+priorResumeCount) {
 		return false
@@ -40,7 +43,10 @@ func (p fallbackPolicy) SendsEarly(cause iterator.FallbackCause) bool {
 			maxLatency = max(maxLatency, other.Policy.GetLatency())
 		}
 	}
-	return float64(p.source.Policy.GetLatency()) >= maxHiddenLatencyShare*float64(maxLatency)
+	if float64(p.source.Policy.GetLatency()) < maxHiddenLatencyShare*float64(maxLatency) {
+		return false
+	}
+	return cause != iterator.CauseMissingRows || p.walk.engine.longestReadBudget.AllowN(time.Now(), rowCount*int(p.source.rowSize.GetBytes()))
 }
 
 func (p fallbackPolicy) RecordOutcome(cause iterator.FallbackCause) {

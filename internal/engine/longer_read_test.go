@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -104,6 +105,54 @@ func TestReplyWithoutANewRowIsRepeatedWithTheGreatestLimit(t *testing.T) {
 			require.Empty(t, requireRoundTrips(t, node, request, 2).UnverifiedSources)
 		})
 	}
+}
+
+func TestShiftedOffsetOfLargeRowsIsServedInOneRoundTrip(t *testing.T) {
+	runOnFakeClock(t, "oldest", func(t *testing.T) {
+		purged := newShiftingSource(source.CursorOffset)
+		for index := range purged.rows {
+			purged.rows[index].padding = 1000
+		}
+		node := newTestEngine(t, []*testSource{purged})
+		_, request := readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(10)}, 60)
+		purged.update(func() { purged.rows = purged.rows[20:] })
+		requireRoundTrips(t, node, request, 2, 1)
+	})
+}
+
+func TestKnownShortSourceIsAskedForAFullReplyIfThatIsNotMuchLonger(t *testing.T) {
+	runOnFakeClock(t, "oldest", func(t *testing.T) {
+		shortened := newShiftingSource(source.CursorOffset)
+		shortened.capabilities.MaxPageSize, shortened.shorten = 200, func(_, rowCount int) int { return 1 + rowCount*3/10 }
+		node := newTestEngine(t, []*testSource{shortened})
+		_, request := readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(50)}, 2)
+		shortened.update(func() { shortened.requestCount = 0 })
+		requireRoundTrips(t, node, request, 1)
+		require.Equal(t, 1, shortened.requestCount)
+	})
+}
+
+func TestNodeBoundsTheBytesOfItsEarlyLongestReads(t *testing.T) {
+	runOnFakeClock(t, "oldest", func(t *testing.T) {
+		const rowBytes, pageCount = 1000, 400
+		instant := newShiftingSource(source.CursorOffset)
+		instant.latency = func() time.Duration { return 0 }
+		for index := range instant.rows {
+			instant.rows[index].padding = rowBytes
+		}
+		node := newTestEngine(t, []*testSource{instant})
+		requirePage(t, node, api.SearchRequest{Query: "*"})
+		policy, admittedCount := fallbackPolicy{walk: &openedWalk{engine: node, sources: node.sources}, source: node.sources[0]}, 0
+		setFallbackCounts(node, maxResumeCount)
+		for range pageCount {
+			if policy.SendsEarly(iterator.CauseMissingRows, 500) {
+				admittedCount++
+			}
+		}
+		require.InDelta(t, maxLongestReadBytes/(500*rowBytes), admittedCount, 10)
+		time.Sleep(time.Second)
+		require.True(t, policy.SendsEarly(iterator.CauseMissingRows, 500))
+	})
 }
 
 func TestPageDoesNotDependOnWhenLongerReadsAreSent(t *testing.T) {

@@ -27,8 +27,8 @@ const (
 
 // FallbackPolicy decides when a fallback read is sent.
 type FallbackPolicy interface {
-	// SendsEarly reports whether the fallback for cause is sent beside the first read.
-	SendsEarly(cause FallbackCause) bool
+	// SendsEarly reports whether the fallback for cause, of rowCount rows, is sent beside the first read.
+	SendsEarly(cause FallbackCause, rowCount int) bool
 	// RecordOutcome is called once the first reply has shown which fallback is needed.
 	RecordOutcome(cause FallbackCause)
 	// RecordNeed adds weight, which is at most 1, to the resumes that have needed the fallback for cause.
@@ -71,7 +71,7 @@ func (r *cursorReader) planFallbacks(head *pendingRead) {
 	for cause, read := range planned.reads {
 		if read != nil {
 			read.IsFallback = true
-			planned.isSent[cause] = planned.isOpen && r.needed.consumedRows > 0 && policy.SendsEarly(FallbackCause(cause))
+			planned.isSent[cause] = planned.isOpen && r.needed.consumedRows > 0 && policy.SendsEarly(FallbackCause(cause), read.Limit)
 		}
 	}
 }

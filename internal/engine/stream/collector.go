@@ -63,6 +63,9 @@ type collector struct {
 	// progress covers the rows that are expected to be unread, and spareBytes their matches beyond onlyDemand.
 	progress   iterator.Progress
 	spareBytes int
+	// overlapSizes holds the parts of overlapBytes. droppedBytes is the memory of dropped matches that no later one has reused.
+	overlapSizes []int
+	droppedBytes int
 	// bufferedBytes is what the connector has reserved for itself.
 	bufferedBytes atomic.Int64
 }
@@ -193,7 +196,7 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 	maxRowBytes := c.definition.Capabilities.MaxRowBytes
 	if index >= c.read.FirstNewIndex {
 		c.retainedBytes += len(row.JSON)
-	} else if c.overlapBytes += len(row.JSON); c.overlapBytes > min(maxOverlapBytes, maxRowBytes) {
+	} else if !c.admitOverlapMatch(len(row.JSON), min(maxOverlapBytes, maxRowBytes)) {
 		reply.RetainedStart = index + 1
 		return nil
 	}
@@ -202,7 +205,9 @@ func (c *collector) addMatch(row *source.Row, index int) error {
 			"a matching row of %d bytes exceeds max_row_bytes %d; it is row %d after the last one consumed",
 			len(row.JSON), maxRowBytes, index-c.read.FirstNewIndex+1)
 	}
-	reply.byteCount += len(row.JSON) + MatchOverheadBytes
+	reusedBytes := min(c.droppedBytes, len(row.JSON)+MatchOverheadBytes)
+	c.droppedBytes -= reusedBytes
+	reply.byteCount += len(row.JSON) + MatchOverheadBytes - reusedBytes
 	if err := c.reserveStep(); err != nil {
 		return err
 	}
@@ -230,6 +235,24 @@ func (c *collector) countSpareBytes(row *source.Row, index int, isMatch bool) {
 		progress.MatchCount++
 	}
 	progress.RowCount, progress.LowerBound = progress.RowCount+1, key
+}
+
+// admitOverlapMatch reports whether a match of byteCount bytes before the expected position is kept. It drops the earliest
+// ones beyond maxBytes, since a small shift needs those nearest to the position.
+func (c *collector) admitOverlapMatch(byteCount, maxBytes int) bool {
+	reply := &c.reply
+	for len(c.overlapSizes) > 0 && c.overlapBytes+byteCount > maxBytes {
+		c.overlapBytes -= c.overlapSizes[0]
+		c.droppedBytes += c.overlapSizes[0] + MatchOverheadBytes
+		reply.RetainedStart = reply.Matches[0].Index + 1
+		reply.Matches[0] = iterator.Match{}
+		reply.Matches, c.overlapSizes = reply.Matches[1:], c.overlapSizes[1:]
+	}
+	if byteCount > maxBytes {
+		return false
+	}
+	c.overlapBytes, c.overlapSizes = c.overlapBytes+byteCount, append(c.overlapSizes, byteCount)
+	return true
 }
 
 // prefixesIDs reports whether a keyword precedes each iterator.ScannedRow.ID.

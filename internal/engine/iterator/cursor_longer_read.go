@@ -6,9 +6,8 @@ import "cmp"
 // same cursor with a greater limit. Unlike a read from the next cursor, it can be sent early, as a fallback.
 
 const (
-	// minFallbackFactor is the least ratio between the limits of a fallback and of the read that it repeats, and
-	// minLongestFactor that of the last fallback.
-	minFallbackFactor, minLongestFactor = 2, 1.25
+	// minFallbackFactor is the least ratio between the limits of a fallback and of the read that it repeats.
+	minFallbackFactor = 2
 	// The fallback for CauseMissingRows asks for longestReadFactor times the missing rows, and at least for minLongestRows.
 	// It is dropped if the first reply shows that its matches would exceed maxLongestBytes.
 	longestReadFactor, minLongestRows, maxLongestBytes = 48, 256, 768 << 10
@@ -23,16 +22,16 @@ func (r *cursorReader) planLongerReads(head *pendingRead) (longer, longest *pend
 	if r.contract.HasStableCursors() || !r.proof.hasStableOrder() || r.hint.estimates.hasReplyCap {
 		return nil, nil
 	}
-	repeatHead := func(newRows int64, minFactor float64) *pendingRead {
+	repeatHead := func(newRows int64) *pendingRead {
 		read := &pendingRead{Read: head.Read}
-		if read.Limit = r.clampLimit(int64(head.FirstNewIndex) + newRows); float64(read.Limit) < minFactor*float64(head.Limit) {
+		if read.Limit = r.clampLimit(int64(head.FirstNewIndex) + newRows); read.Limit < minFallbackFactor*head.Limit {
 			return nil
 		}
 		return read
 	}
 	missingRows := r.needed.missingRows
-	longer = repeatHead(widenForShortReplies(missingRows), minFallbackFactor)
-	longest = repeatHead(max(longestReadFactor*missingRows, minLongestRows)+r.hint.estimates.lateMargin, minLongestFactor)
+	longer = repeatHead(widenForShortReplies(missingRows))
+	longest = repeatHead(max(longestReadFactor*missingRows, minLongestRows)+r.hint.estimates.lateMargin)
 	if longer != nil && longest.Limit < minFallbackFactor*longer.Limit {
 		return longest, longest
 	}

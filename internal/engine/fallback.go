@@ -13,7 +13,7 @@ const (
 	minFallbackShare, priorResumeCount, maxResumeCount = 0.01, 8, 512
 	// maxLongestReadBytes bounds the bytes a second of the fallbacks for iterator.CauseMissingRows that a node sends early.
 	// They are the longest, and under load would delay more pages than they save a round trip.
-	maxLongestReadBytes = 32 << 20
+	maxLongestReadBytes, maxLongestReadDebt = 64 << 20, time.Second
 	// needUnit is the value of one resume in fallbackHistory.neededCounts.
 	needUnit = 4
 	// maxHiddenLatencyShare is the share of the slowest source's latency up to which two round trips to another delay no page much.
@@ -46,7 +46,19 @@ func (p fallbackPolicy) SendsEarly(cause iterator.FallbackCause, rowCount int) b
 	if float64(p.source.Policy.GetLatency()) < maxHiddenLatencyShare*float64(maxLatency) {
 		return false
 	}
-	return cause != iterator.CauseMissingRows || p.walk.engine.longestReadBudget.AllowN(time.Now(), rowCount*int(p.source.rowSize.GetBytes()))
+	return cause != iterator.CauseMissingRows || p.walk.engine.admitLongestRead(rowCount*int(p.source.rowSize.GetBytes()))
+}
+
+// admitLongestRead charges byteCount to the budget, up to a debt of maxLongestReadDebt, and reports whether there is no debt.
+// So a node whose demand exceeds the budget sends none of these reads, since a part of them would not lower its p99.
+func (e *Engine) admitLongestRead(byteCount int) bool {
+	now := time.Now()
+	charge := e.longestReadBudget.ReserveN(now, byteCount)
+	debt := charge.DelayFrom(now)
+	if debt > maxLongestReadDebt {
+		charge.CancelAt(now)
+	}
+	return debt == 0
 }
 
 func (p fallbackPolicy) RecordOutcome(cause iterator.FallbackCause) {

@@ -149,8 +149,10 @@ func TestNodeBoundsTheBytesOfItsEarlyLongestReads(t *testing.T) {
 				admittedCount++
 			}
 		}
-		require.InDelta(t, maxLongestReadBytes/(500*rowBytes), admittedCount, 10)
-		time.Sleep(time.Second)
+		require.InDelta(t, maxLongestReadBytes/(500*rowBytes), admittedCount, 20)
+		time.Sleep(maxLongestReadDebt / 2)
+		require.False(t, policy.SendsEarly(iterator.CauseMissingRows, 500))
+		time.Sleep(maxLongestReadDebt)
 		require.True(t, policy.SendsEarly(iterator.CauseMissingRows, 500))
 	})
 }

@@ -31,7 +31,7 @@ type FallbackPolicy interface {
 	SendsEarly(cause FallbackCause, rowCount int) bool
 	// RecordOutcome is called once the first reply has shown which fallback is needed.
 	RecordOutcome(cause FallbackCause)
-	// RecordNeed adds weight, which is at most 1, to the resumes that have needed the fallback for cause.
+	// RecordNeed adds weight to the resumes that have needed the fallback for cause.
 	RecordNeed(cause FallbackCause, weight float64)
 }
 
@@ -96,11 +96,7 @@ func (r *cursorReader) planShiftedRead() *pendingRead {
 // may follow that for CauseShortReply.
 func (r *cursorReader) selectFallback(cause FallbackCause) {
 	if r.fallbacks.isOpen {
-		recorded := cause
-		if cause == CauseMissingRows { // learnFromRepeat counts it if it brings more rows.
-			recorded = FallbackCauseCount
-		}
-		r.contract.FallbackPolicy.RecordOutcome(recorded)
+		r.contract.FallbackPolicy.RecordOutcome(cause)
 	}
 	r.fallbacks.isOpen = false
 	for other := range FallbackCauseCount {

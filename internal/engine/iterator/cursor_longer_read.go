@@ -14,6 +14,8 @@ const (
 	// halfReplyWeight is the share of the replies with at most half of their limit that are too short even with
 	// shortReplyFactor, if all such lengths are equally likely. They let a node foresee CauseMissingRows.
 	halfReplyWeight = 2.0 / shortReplyFactor
+	// insertionWeight is the number of further resumes that an insertion counts for, since it has shifted every walk.
+	insertionWeight = 5
 )
 
 // planLongerReads returns the fallbacks that repeat head, for CauseShortReply and for CauseMissingRows. Either may be
@@ -43,17 +45,20 @@ func (r *cursorReader) planLongerReads(head *pendingRead) (longer, longest *pend
 func (r *cursorReader) selectLongerRead(read *pendingRead, newRowCount int) bool {
 	reply, reads := read.reply, &r.fallbacks.reads
 	isShifted := newRowCount < reply.Limit-read.FirstNewIndex && int64(newRowCount) < r.countNeededRows()
+	r.dropUselessLongestRead(reply)
+	recordsNeed := r.fallbacks.isOpen && reads[CauseMissingRows] != nil
 	switch {
 	case !reply.NextCursor.Valid || r.contract.HasStableCursors():
 		return false
 	case len(reply.Rows) < reply.Limit:
-		r.dropUselessLongestRead(reply)
-		if r.fallbacks.isOpen && reads[CauseMissingRows] != nil && 2*len(reply.Rows) <= reply.Limit {
+		if recordsNeed && 2*len(reply.Rows) <= reply.Limit {
 			r.contract.FallbackPolicy.RecordNeed(CauseMissingRows, halfReplyWeight)
 		}
 		r.selectFallback(CauseShortReply)
 	case isShifted && !r.proof.canReopen() && reads[CauseMissingRows] != nil:
-		r.dropUselessLongestRead(reply)
+		if recordsNeed {
+			r.contract.FallbackPolicy.RecordNeed(CauseMissingRows, insertionWeight)
+		}
 		r.selectFallback(CauseMissingRows)
 	default:
 		return false
@@ -76,8 +81,8 @@ func (r *cursorReader) selectLongerRead(read *pendingRead, newRowCount int) bool
 // dropUselessLongestRead drops the fallback for CauseMissingRows if the source caps its replies, or if the rows of reply
 // are too large for it.
 func (r *cursorReader) dropUselessLongestRead(reply *Reply) {
-	longest, rowBytes := r.fallbacks.reads[CauseMissingRows], countMatchBytes(reply)/max(len(reply.Matches), 1)
-	if longest != nil && (r.hint.estimates.hasReplyCap || longest.Limit*rowBytes > maxLongestBytes) {
+	longest := r.fallbacks.reads[CauseMissingRows]
+	if longest != nil && (r.hint.estimates.hasReplyCap || longest.Limit*countMatchBytes(reply) > maxLongestBytes*len(reply.Matches)) {
 		r.fallbacks.reads[CauseMissingRows] = nil
 	}
 }

@@ -132,6 +132,20 @@ func TestKnownShortSourceIsAskedForAFullReplyIfThatIsNotMuchLonger(t *testing.T)
 	})
 }
 
+func TestUnorderedFixedPagesTakeOneRoundTrip(t *testing.T) {
+	runOnFakeClock(t, "interleave", func(t *testing.T) {
+		sources := newTestSources(4, 1000, func(_ int, created *testSource) {
+			created.capabilities.MaxPageSize, created.capabilities.FixedPageSize, created.scramblesIDs = 50, true, true
+			created.latency = func() time.Duration { return time.Second }
+		})
+		node := newTestEngine(t, sources)
+		_, request := readPages(t, node, api.SearchRequest{Query: "*", PageSize: new(40)}, 1)
+		for range 20 {
+			request = api.SearchRequest{PageToken: requireRoundTrips(t, node, request, 1).NextPageToken}
+		}
+	})
+}
+
 func TestNodeBoundsTheBytesOfItsEarlyLongestReads(t *testing.T) {
 	runOnFakeClock(t, "oldest", func(t *testing.T) {
 		const rowBytes, pageCount = 1000, 400

@@ -54,12 +54,14 @@ func (r *cursorReader) planPageEnd(head *pendingRead) {
 	if r.contract.IsAddressable() {
 		following.moveTo(r.contract, hint.index+int64(head.Limit))
 	}
+	detector, isDetector := r.proof.(repeatDetector)
 	switch remainingRows := int64(head.Limit) - hint.skip - r.needed.missingRows; {
 	case !following.cursor.Valid, len(r.readAhead) > 0:
 	case remainingRows < 0:
 		read := r.planRead(&cursorHint{cursor: following.cursor}, -remainingRows)
 		read.isPipelined, r.readAhead = true, []*pendingRead{r.send(read)}
-	case remainingRows < max(r.needed.missingRows, minPageEndDistance) && !known.lastRow.isKnown():
+	case remainingRows < max(r.needed.missingRows, minPageEndDistance) && !known.lastRow.isKnown(),
+		remainingRows == 0 && isDetector && detector.widenRequest(1) > 1: // The position needs the row after it.
 		head.neighbor = r.send(r.newRead(following.cursor, 1))
 	}
 }

@@ -4,6 +4,7 @@ import "cmp"
 
 // If the first reply of a resume is short, or insertions have filled it with consumed rows, the next read starts at the
 // same cursor with a greater limit. Unlike a read from the next cursor, it can be sent early, as a fallback.
+// journal/decisions/longer-reads.md has the measurements.
 
 const (
 	// minFallbackFactor is the least ratio between the limits of a fallback and of the read that it repeats.
@@ -33,7 +34,7 @@ func (r *cursorReader) planLongerReads(head *pendingRead) (longer, longest *pend
 	}
 	missingRows := r.needed.missingRows
 	longer = repeatHead(widenForShortReplies(missingRows))
-	longest = repeatHead(max(longestReadFactor*missingRows, minLongestRows)+r.hint.estimates.lateMargin)
+	longest = repeatHead(max(longestReadFactor*missingRows, minLongestRows) + r.hint.estimates.lateMargin)
 	if longer != nil && longest.Limit < minFallbackFactor*longer.Limit {
 		return longest, longest
 	}

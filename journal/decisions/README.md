@@ -43,6 +43,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [intermittent-tests](intermittent-tests.md) | Tests that fail now and then, and the time of the checks |
 | [iterator-interfaces](iterator-interfaces.md) | The interfaces of the iterators and of the site request |
 | [late-pages](late-pages.md) | Late pages of sources that are read directly |
+| [longer-reads](longer-reads.md) | Longer reads for short replies and insertions |
 | [late-scan-pages](late-scan-pages.md) | Late pages of scans over uneven sources |
 | [ledger](ledger.md) | A ledger in the clients |
 | [liveness](liveness.md) | Every bookmark of a source at rest continues |

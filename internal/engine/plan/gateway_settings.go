@@ -5,11 +5,12 @@ import "github.com/fedsearch/fedsearch/internal/source"
 // A source behind a gateway has no source.StreamFormat until the walk has read it. Until then its entry stands for the gateway's file: the
 // upper bits of Source.FormatHash cover source.Capabilities.GatewaySettings, and the gateway compares those with its own.
 
-// gatewayHashShift is the number of bits of Source.FormatHash that do not depend on the gateway's settings.
-const gatewayHashShift = FormatHashWidth / 2
+// The lowest gatewayHashShift bits of Source.FormatHash do not depend on the gateway's settings. The gatewayHashWidth bits above them do,
+// and so a change goes unnoticed with a probability of 2^-gatewayHashWidth.
+const gatewayHashShift, gatewayHashWidth = 12, 20
 
-// hashGatewaySettings returns the part of planned.FormatHash for gatewaySettings. An entry of release 0.7.0 or earlier adds none.
-func (p *Plan) hashGatewaySettings(planned *Source, gatewaySettings string) uint64 {
+// hashGatewaySettings returns the part of planned.FormatHash for gatewaySettings. It is zero only for an entry of release 0.7.0 or earlier.
+func (p *Plan) hashGatewaySettings(planned *Source, gatewaySettings string) uint32 {
 	hashes := source.GatewayHashes(gatewaySettings)
 	if !hashes.IsComplete() || p.RuleRevision == source.RuleRevisionFormat6 {
 		return 0
@@ -18,7 +19,8 @@ func (p *Plan) hashGatewaySettings(planned *Source, gatewaySettings string) uint
 	for index, field := range planned.Schema {
 		names[index] = field.Name
 	}
-	return hashes.HashStream(planned.Method.Order, planned.Method.Ordering, names) << gatewayHashShift
+	hash := hashes.HashStream(planned.Method.Order, planned.Method.Ordering, names)
+	return uint32(max(hash&(1<<gatewayHashWidth-1), 1)) << gatewayHashShift
 }
 
 // differsOnlyInGatewaySettings reports whether planned, whose FormatHash is not that of capabilities, is valid all the same. Either its

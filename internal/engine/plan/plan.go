@@ -19,7 +19,7 @@ import (
 // MaxFileMemoryBytes bounds Source.MaxFileMemoryBytes.
 const MaxFileMemoryBytes = 1<<31 - 2
 
-// The widths of Source.FormatHash.
+// The widths of Source.FormatHash without the settings of a gateway.
 const (
 	FormatHashWidth        = 24
 	format1FormatHashWidth = 8
@@ -206,7 +206,7 @@ func (p *Plan) addSettingHashes(hash uint64, planned *Source, hashes *source.Set
 			hash += hashes.HashField(field.Name, field.Pushdown != query.PushdownNone && planned.Method.CursorType != source.CursorKeyset)
 		}
 	}
-	return uint32(hash+p.hashGatewaySettings(planned, gatewaySettings)) & (1<<width - 1)
+	return uint32(hash)&(1<<width-1) + p.hashGatewaySettings(planned, gatewaySettings)
 }
 
 // requiresText reports whether every row that passes filter contains one of its words.

@@ -29,7 +29,7 @@ var sourceColumns = []sourceColumn{
 	{func(s *plan.Source) int { return s.Window - 1 }, func(s *plan.Source, value int) { s.Window = value + 1 }},
 	{func(s *plan.Source) int { return s.MaxCursorBytes }, func(s *plan.Source, value int) { s.MaxCursorBytes = value }},
 	{func(s *plan.Source) int { return s.MaxIDBytes }, func(s *plan.Source, value int) { s.MaxIDBytes = value }},
-	newFormatHashColumn(0),
+	newFormatHashColumn(0, 8),
 	{
 		func(s *plan.Source) int {
 			return packFlags(s.FixedPageSize, s.IsFiltered, s.IsSparse, s.IsEmpty) | int(s.Method.CursorType)<<4 |
@@ -44,8 +44,8 @@ var sourceColumns = []sourceColumn{
 			s.WaitsForSlot, s.KeepsFilteredTurns, s.IsScanned = value>>7&1 != 0, value>>8&1 != 0, value>>9&1 != 0
 		},
 	},
-	newFormatHashColumn(8),
-	newFormatHashColumn(16),
+	newFormatHashColumn(8, 8),
+	newFormatHashColumn(16, 16),
 	{func(s *plan.Source) int { return s.ExtraRowCost }, func(s *plan.Source, value int) { s.ExtraRowCost = value }},
 }
 
@@ -59,9 +59,9 @@ var trailingColumns = []sourceColumn{
 
 func getScopeHash(planned *plan.Source) int { return planned.ScopeHash }
 
-func newFormatHashColumn(shift int) sourceColumn {
+func newFormatHashColumn(shift, width int) sourceColumn {
 	return sourceColumn{
-		func(s *plan.Source) int { return int(uint8(s.FormatHash >> shift)) },
+		func(s *plan.Source) int { return int(s.FormatHash >> shift & (1<<width - 1)) },
 		func(s *plan.Source, value int) { s.FormatHash |= uint32(value) << shift },
 	}
 }

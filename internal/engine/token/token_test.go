@@ -339,3 +339,11 @@ func TestWalkKeepsItsRuleRevision(t *testing.T) {
 		require.Equal(t, expected, requireReopened(t, opened, opened.State).Plan.RuleRevision)
 	}
 }
+
+func TestPlanStoresAll32BitsOfAFormatHash(t *testing.T) {
+	walkPlan := generatePlan(rand.New(rand.NewPCG(1, 1)))
+	walkPlan.QueryText, walkPlan.Sources[0].FormatHash = "*", 0xfedcba98
+	decoded := &Token{encodedPlan: encodePlan(walkPlan)}
+	require.NoError(t, decoded.decodePlan())
+	require.Equal(t, walkPlan.Sources[0].FormatHash, decoded.Plan.Sources[0].FormatHash)
+}

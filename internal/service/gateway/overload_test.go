@@ -41,10 +41,28 @@ func TestOverloadedGatewayNamesNoSource(t *testing.T) {
 	assert.Len(t, current.rows, 10)
 }
 
+func TestGatewayServesABurstThatQueuesForLessThanTheTimeout(t *testing.T) {
+	t.Parallel()
+	entry := serveLocalSource(t, newSimulator(t, federation.Settings{"service_time": "50ms"}), mailFields+"limits: {max_concurrency: 4}")
+	opened, err := loadGateway(t, "source_timeout: 10m", entry, io.Discard)
+	require.NoError(t, err)
+	body := encodeSiteRequest("mail", 1, func(request *site.Request) { request.Rank = 1 })
+	replies := make([][]byte, 100)
+	var clients sync.WaitGroup
+	for index := range replies {
+		clients.Go(func() { replies[index] = serveSiteRequest(t.Context(), opened, []byte(body)) })
+	}
+	clients.Wait()
+	for _, reply := range replies {
+		frames := readFrames(t, body, bytes.NewReader(reply))
+		require.Nil(t, frames[len(frames)-1].End.Failure)
+	}
+}
+
 func TestGatewayRefusesPagesThatQueueForASaturatedSource(t *testing.T) {
 	t.Parallel()
 	entry := serveLocalSource(t, newSimulator(t, federation.Settings{"service_time": "50ms"}), mailFields+"limits: {max_concurrency: 1}")
-	opened, err := loadGateway(t, "source_timeout: 10m", entry, io.Discard)
+	opened, err := loadGateway(t, "source_timeout: 2s", entry, io.Discard)
 	require.NoError(t, err)
 	body := encodeSiteRequest("mail", 1, func(request *site.Request) { request.Rank = 1 })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -67,8 +85,7 @@ func TestGatewayRefusesPagesThatQueueForASaturatedSource(t *testing.T) {
 		select {
 		case reply := <-replies:
 			frames := readFrames(t, body, bytes.NewReader(reply))
-			if failure := frames[len(frames)-1].End.Failure; failure != nil {
-				assert.True(t, failure.ToError().IsGatewaySaturation(), failure.Detail)
+			if failure := frames[len(frames)-1].End.Failure; failure != nil && failure.ToError().IsGatewaySaturation() {
 				return
 			}
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -9,8 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 func TestFirstReadOfAPageIsRefusedOnlyInTheQueueOfASaturatedSource(t *testing.T) {
@@ -30,6 +33,7 @@ func TestFirstReadOfAPageIsRefusedOnlyInTheQueueOfASaturatedSource(t *testing.T)
 		synctest.Test(t, func(t *testing.T) {
 			var load readLoad
 			load.openCount.Store(test.openCount)
+			load.lastTimeoutTime.Store(new(time.Now()))
 			if test.isServing {
 				time.AfterFunc(maxQueueWait/4, func() { load.servedCount.Add(1) })
 			}
@@ -53,4 +57,32 @@ func TestFirstReadOfAPageIsRefusedOnlyInTheQueueOfASaturatedSource(t *testing.T)
 		})
 	}
 	assert.True(t, errSaturatedSource.IsGatewaySaturation(), "a node would repeat the request, or name the source")
+}
+
+func TestSourceIsSaturatedOnlyWhileReadsTimeOutInItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var load readLoad
+		load.openCount.Store(maxUnrefusedReadCount)
+		rateErr := source.Errorf(api.SourceRateLimited, "rate")
+		executeRead := func(queueErr, sourceErr error) error {
+			time.AfterFunc(maxQueueWait/4, func() { load.servedCount.Add(1) })
+			attempt := func(context.Context) (*stream.Reply, error) { return nil, sourceErr }
+			_, err := load.executeRead(t.Context(), true, attempt, func(ctx context.Context, attempt stream.Attempt) (*stream.Reply, error) {
+				if err := cmp.Or(sleep.For(ctx, 4*maxQueueWait), queueErr); err != nil {
+					return nil, err
+				}
+				return attempt(ctx)
+			})
+			return err
+		}
+		assert.NoError(t, executeRead(nil, nil), "a burst")
+		assert.Same(t, rateErr, executeRead(nil, rateErr))
+		assert.NoError(t, executeRead(nil, nil), "a burst after a refusal by the source")
+		assert.Same(t, rateErr, executeRead(rateErr, nil))
+		for range 2 * saturationLifetime / maxQueueWait {
+			assert.Same(t, errSaturatedSource, executeRead(nil, nil))
+		}
+		time.Sleep(saturationLifetime)
+		assert.NoError(t, executeRead(nil, nil), "a burst after the saturation")
+	})
 }

@@ -15,7 +15,8 @@ import (
 const (
 	// A site request leases siteLeaseBytes, and streamLeaseBytes for the goroutines and the parser of each stream.
 	siteLeaseBytes, streamLeaseBytes = 64 << 10, 48 << 10
-	// A source is large if the streams of its pages hold or read largeStreamBytes on average. The means follow a change over streamSmoothingCount streams.
+	// A source is large if the streams of its pages receive largeStreamBytes of matches on average. The means follow a change over
+	// streamSmoothingCount streams.
 	largeStreamBytes, streamSmoothingCount = 512 << 10, 8
 	// More streams of a large source than maxLargeStreamCount would only wait for each other, at the source or on its connections.
 	maxLargeStreamCount = 96
@@ -63,9 +64,8 @@ func (r *siteReply) estimateLease() leaseEstimate {
 func (r *siteReply) recordMemory() {
 	for index := range r.streams {
 		if ended := &r.streams[index]; ended.upstream != nil && ended.asked.Class == scheduler.ClassPage && ended.replyCount > 0 {
-			work := ended.work.GetTotals()
 			updateStreamMean(&ended.upstream.meanStreamBytes, int64(ended.maxBatchBytes))
-			updateStreamMean(&ended.upstream.meanReplyBytes, work.ByteCount/max(work.RequestCount, 1))
+			updateStreamMean(&ended.upstream.meanSurplusBytes, ended.unretainedBytes.Load()*ended.sent.MatchCount/max(ended.sent.RowCount, 1))
 		}
 	}
 }
@@ -76,5 +76,5 @@ func updateStreamMean(mean *atomic.Int64, byteCount int64) {
 }
 
 func (u *upstream) isLarge() bool {
-	return max(u.meanStreamBytes.Load(), u.meanReplyBytes.Load()) >= largeStreamBytes
+	return u.meanStreamBytes.Load()+u.meanSurplusBytes.Load() >= largeStreamBytes
 }

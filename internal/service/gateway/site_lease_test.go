@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/engine/stream"
 )
 
 func TestRequestForASourceWithLargeRepliesLeasesThemUnderItsOwnAccount(t *testing.T) {
@@ -34,4 +35,30 @@ func TestRequestForASourceWithLargeRepliesLeasesThemUnderItsOwnAccount(t *testin
 	assert.Zero(t, learned.largeSource.countBacklog(maxLargeStreamCount))
 	assert.Greater(t, learned.largeSource.countBacklog(maxLargeStreamCount+1), maxLargeStreamCount)
 	assert.Zero(t, current.upstreamByName["small"].countBacklog(maxLargeStreamCount+1))
+}
+
+func TestSourceIsLargeOnlyByTheMatchesAfterThePosition(t *testing.T) {
+	const rowCount, rowBytes, retainedCount = 100, 8 << 10, 24
+	for name, test := range map[string]struct {
+		consumedCount, matchCount int
+		isLarge                   bool
+	}{
+		"all rows":      {0, retainedCount, true},
+		"consumed rows": {60, retainedCount, false},
+		"filtered rows": {0, retainedCount / 3, false},
+	} {
+		target := &upstream{}
+		current := &generation{upstreamByName: map[string]*upstream{"mail": target}}
+		for range 40 {
+			reply := new(Gateway).newSiteReply(&site.Request{Streams: []site.Stream{{SourceName: "mail"}}}, current)
+			served := &reply.streams[0]
+			served.work.AddBytes(rowCount * rowBytes)
+			served.recordReply(&stream.Reply{
+				Reply: iterator.Reply{Rows: make([]iterator.ScannedRow, rowCount), RetainedEnd: test.consumedCount + retainedCount}, MeanRowBytes: rowBytes,
+			})
+			served.countBatch(&iterator.Batch{RowCount: retainedCount, Matches: make([]iterator.Match, test.matchCount), ByteCount: test.matchCount * rowBytes})
+			reply.recordMemory()
+		}
+		assert.Equal(t, test.isLarge, target.countBacklog(maxLargeStreamCount+1) > 0, name)
+	}
 }

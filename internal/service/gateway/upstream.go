@@ -38,9 +38,10 @@ type upstream struct {
 	poller   *health.Poller
 	// pageLoad is that of the streams of scheduler.ClassPage, and bulkLoad that of the others.
 	pageLoad, bulkLoad admission.SourceLoad
-	// meanStreamBytes and meanReplyBytes are moving averages of the memory that a stream of scheduler.ClassPage holds, and of its replies.
-	meanStreamBytes, meanReplyBytes atomic.Int64
-	pageReads                       readLoad
+	// meanStreamBytes is a moving average of the memory that a stream of scheduler.ClassPage holds, and meanSurplusBytes of the further
+	// matches in its replies.
+	meanStreamBytes, meanSurplusBytes atomic.Int64
+	pageReads                         readLoad
 	// leaseWaiterCount counts the requests that wait for memory with this as their large source.
 	leaseWaiterCount atomic.Int64
 	// hasSharedLimits is false if each replica reads the source as if it were alone. fleetSource is nil then, and without peers.
@@ -95,6 +96,8 @@ type transport struct {
 	// pageReads is nil unless the stream has scheduler.ClassPage. isSheddable is true before the first read of a page that its client can repeat.
 	pageReads   *readLoad
 	isSheddable atomic.Bool
+	// unretainedBytes is the size of the rows after iterator.Reply.RetainedEnd in the last reply that had any.
+	unretainedBytes atomic.Int64
 }
 
 func (t *transport) Execute(ctx context.Context, request stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
@@ -104,9 +107,19 @@ func (t *transport) Execute(ctx context.Context, request stream.Request, attempt
 		return execute(ctx, t, call, attempt)
 	}
 	isSheddable := request.Sequence == 0 && t.isSheddable.Swap(false)
-	return t.pageReads.executeRead(ctx, isSheddable, attempt, func(ctx context.Context, attempt stream.Attempt) (*stream.Reply, error) {
+	reply, err := t.pageReads.executeRead(ctx, isSheddable, attempt, func(ctx context.Context, attempt stream.Attempt) (*stream.Reply, error) {
 		return execute(ctx, t, call, attempt)
 	})
+	if err == nil {
+		t.recordReply(reply)
+	}
+	return reply, err
+}
+
+func (t *transport) recordReply(reply *stream.Reply) {
+	if rowCount := len(reply.Rows) - reply.RetainedEnd; rowCount > 0 {
+		t.unretainedBytes.Store(int64(rowCount * reply.MeanRowBytes))
+	}
 }
 
 // execute runs attempt under the policy of the source, and reports its progress.

@@ -14,7 +14,9 @@ import (
 func TestChangedGatewaySettingsRefuseOnlyAnUnreadSource(t *testing.T) {
 	const changeCount = 20_000
 	newConnector := func(hash int) *testConnector {
-		return newTestConnector(withGateway, func(c *source.Capabilities) { c.GatewaySettings = fmt.Sprintf("%s=%08x", source.GatewayCommonKey, hash) })
+		return newTestConnector(withGateway, func(c *source.Capabilities) {
+			c.GatewaySettings = fmt.Sprintf("%s=%08x", source.GatewayCommonKey, hash)
+		})
 	}
 	var unnoticedIndexes []int
 	for index := range changeCount {

@@ -75,9 +75,9 @@ func TestSourceIsSaturatedOnlyWhileReadsTimeOutInItsQueue(t *testing.T) {
 			})
 			return err
 		}
-		assert.NoError(t, executeRead(nil, nil), "a burst")
+		require.NoError(t, executeRead(nil, nil), "a burst")
 		assert.Same(t, rateErr, executeRead(nil, rateErr))
-		assert.NoError(t, executeRead(nil, nil), "a burst after a refusal by the source")
+		require.NoError(t, executeRead(nil, nil), "a burst after a refusal by the source")
 		assert.Same(t, rateErr, executeRead(rateErr, nil))
 		for range 2 * saturationLifetime / maxQueueWait {
 			assert.Same(t, errSaturatedSource, executeRead(nil, nil))

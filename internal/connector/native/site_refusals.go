@@ -20,6 +20,8 @@ type refusalFilter struct {
 	yield func(*site.Frame) error
 	// refusalByIndex holds the first refusal of each stream that no replica has served.
 	refusalByIndex map[int]*site.Frame
+	// refusalCount counts the refusals in the current reply.
+	refusalCount int
 	// isOpen is true for a stream that has had a batch and no end.
 	isOpen []bool
 	// yieldError is the first error of yield.
@@ -36,6 +38,7 @@ func (f *refusalFilter) acceptFrame(frame *site.Frame) error {
 		if f.refusalByIndex[index] == nil {
 			f.refusalByIndex[index] = frame
 		}
+		f.refusalCount++
 		return nil
 	}
 	delete(f.refusalByIndex, index)
@@ -55,25 +58,30 @@ func (f *refusalFilter) acceptRepeatedFrame(frame *site.Frame) error {
 }
 
 // readFromAnyReplica is readReply that sends the request to the other replicas while a stream is refused. The batches of a stream depend
-// on the other streams, so it sends the whole request.
+// on the other streams, so it sends the whole request. An unresponsive replica may merely have been late, so it is asked last.
 func (c *siteClient) readFromAnyReplica(ctx context.Context, first *siteReply, yield func(*site.Frame) error) error {
 	filter := newRefusalFilter(first.call.request, yield)
 	if err := c.readReply(ctx, first, filter.acceptFrame); err != nil {
 		return err
 	}
-	for _, other := range c.replicas {
-		if len(filter.refusalByIndex) == 0 || other == first.replica || other.isUnresponsive() {
-			continue
-		}
+	var cutError error
+	for asked := []*replica{first.replica}; len(filter.refusalByIndex) > 0 && len(asked) < len(c.replicas); {
+		other := c.selectReplica(first.call.request, asked...)
+		asked, filter.refusalCount = append(asked, other), 0
 		openContext, cancel := context.WithTimeout(ctx, c.policy.GetTimeout())
 		reply, err := other.openReply(openContext, first.call, first.call.maxBytes)
 		cancel()
 		if err == nil {
-			err = c.readReply(ctx, reply, filter.acceptRepeatedFrame)
+			if err = c.readReply(ctx, reply, filter.acceptRepeatedFrame); err != nil && filter.refusalCount < len(filter.refusalByIndex) {
+				cutError = err
+			}
 		}
 		if filter.yieldError != nil || ctx.Err() != nil || slices.Contains(filter.isOpen, true) {
 			return err
 		}
+	}
+	if cutError != nil && len(filter.refusalByIndex) > 0 { // That replica may serve the stream when the caller repeats the request.
+		return cutError
 	}
 	for _, index := range slices.Sorted(maps.Keys(filter.refusalByIndex)) {
 		if err := yield(filter.refusalByIndex[index]); err != nil {

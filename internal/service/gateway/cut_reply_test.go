@@ -97,7 +97,7 @@ func TestReplyThatIsCutAgainAndAgainChangesNoPage(t *testing.T) {
 				cutCount.Add(1)
 				break
 			}
-			assert.True(t, index >= receivedCount || len(frame.Batch.Matches) == 0)
+			assert.True(t, index >= receivedCount || frame.Batch == nil || len(frame.Batch.Matches) == 0)
 			block.AddFrame(frame)
 		}
 		writer.Header().Set("Content-Type", "application/vnd.fedsearch.site")

@@ -166,3 +166,40 @@ func TestStreamThatAReplicaWithAnEarlierFileRefusesIsReadFromAnother(t *testing.
 		assert.True(t, isReconfigured(err), "%v", err)
 	}
 }
+
+func TestRefusedStreamIsReadFromAReplicaThatHasJustFailed(t *testing.T) {
+	t.Parallel()
+	entry := serveCorpus(t).formatYAML(t)
+	earlier, err := loadGateway(t, "", nameLinePattern.ReplaceAllString(entry, "name: a"), io.Discard)
+	require.NoError(t, err)
+	expected := newWalk(newEngine(t, entry, entry), "kickback", api.OrderNewest, 5).readRows(t, 5)
+	for name, fault := range map[string]http.HandlerFunc{
+		"closes its connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"cuts its reply": func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "application/vnd.fedsearch.site")
+			_ = http.NewResponseController(writer).Flush()
+			panic(http.ErrAbortHandler)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			remote := startSite(t, 2, entry, entry)
+			var isFaulty atomic.Bool
+			isFaulty.Store(true)
+			remote.intercept.Store(new(func(replicaIndex int, writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				if replicaIndex > 0 {
+					next = earlier
+				} else if isFaulty.Load() {
+					next = fault
+				}
+				next.ServeHTTP(writer, request)
+			}))
+			node := newEngine(t, remote.entries...)
+			err := newWalk(node, "kickback", api.OrderNewest, 5).readPage(t.Context())
+			require.Error(t, err)
+			assert.Equal(t, name == "closes its connection", isReconfigured(err), "%v", err)
+			isFaulty.Store(false)
+			actual := newWalk(node, "kickback", api.OrderNewest, 5).readRows(t, 5)
+			assert.Equal(t, expected, actual)
+		})
+	}
+}

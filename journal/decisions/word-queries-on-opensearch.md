@@ -85,7 +85,8 @@ one or two pages in such a round, so the CPU time is the better figure. The firs
 A page of that word costs the sources 18% less, which puts the ratio at about 0.5 instead of 0.4.
 
 The selectivity for words is unchanged: 150 words had a mean of 16.3 surplus hits among 2,536 parts of this repository's documents, before and after. Building a query takes the node 0.16 ms instead of 0.10.
-The hits can differ, and the turns of an interleave count hits, so a walk that began before token format 7 keeps the earlier forms.
+The hits can differ, and the turns of an interleave count hits, so a walk that began before token format 7 keeps the earlier forms. In a build without them, the rest of 4 of 5
+interleaves that the last release had begun came in another order, directly and through a gateway.
 
 **A number** now needs up to four leading digits, not two, where it follows another in its term. Terms such as `3.12` and `2012` had made over 90% of the hits of `123457`. The price is that fewer fragments are required.
 

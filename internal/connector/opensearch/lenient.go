@@ -293,5 +293,5 @@ func (b *queryBuilder) buildSeparateClause(path string, word *fragmentRegexps, l
 		return buildAnd(required), len(required)
 	}
 	alternatives := evidence.buildClauses(path, b.keepsFormat6Hits)
-	return buildAnd(append(required, buildOr(alternatives...))), len(required) + len(alternatives)
+	return buildAnd(append(required, buildOr(alternatives...))), len(required) + countLeafClauses(b.keepsFormat6Hits, alternatives...)
 }

@@ -28,6 +28,7 @@ func TestPushedTermsMatchLeniently(t *testing.T) {
 	t.Run("EverySplit", f.testEverySplit)
 	t.Run("OrdinaryTextIsNoHit", f.testOrdinaryTextIsNoHit)
 	t.Run("SparseKeyword", f.testSparseKeyword)
+	t.Run("WordsWithManySplits", f.testWordsWithManySplits)
 	for index, mapping := range []string{
 		`{"type": "keyword"}`, `{"type": "keyword", "ignore_above": 256}`, `{"type": "text", "fields": {"raw": {"type": "keyword", "ignore_above": 256}}}`,
 	} {
@@ -105,6 +106,24 @@ func (f fixture) testOrdinaryTextIsNoHit(t *testing.T) {
 	} {
 		assert.Equal(t, []string{"1"}, conformance.ListIDs(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, text))), "hits for %.40s", text)
 	}
+}
+
+// Each split of these words into common terms takes a clause for each of its terms.
+func (f fixture) testWordsWithManySplits(t *testing.T) {
+	f.createIndex(t, "splits", "", `{"id": 1, "subject": "a", "body": "be\u200bfore<b>hand", "notes": "a", "title": "a", "amount": 1000}`,
+		`{"id": 2, "subject": "a", "body": "zebra", "notes": "a", "title": "a", "amount": 1000}`)
+	connector := f.newSubject(t, "index: splits\nid_field: id\n"+
+		"fields: {subject: {type: text}, body: {type: text}, notes: {type: text}, title: {type: text}, amount: {type: number}}").OpenConnector(t)
+	words := strings.Fields("beforehand therefore information nonetheless stonewall candidate waswasandall haveinnotour")
+	for wordCount := 2; wordCount <= len(words); wordCount += 2 {
+		text := strings.Join(words[:wordCount], " OR ")
+		assert.Equal(t, []string{"1"}, conformance.ListIDs(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, text))), "hits for %s", text)
+	}
+	var amounts []string
+	for amount := range 800 {
+		amounts = append(amounts, fmt.Sprint(amount))
+	}
+	conformance.CheckSearches(t, connector, map[string]string{"beforehand OR amount:(" + strings.Join(amounts, " OR ") + ")": "1"})
 }
 
 func (f fixture) testSparseKeyword(t *testing.T) {

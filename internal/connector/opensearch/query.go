@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/store"
 	"github.com/fedsearch/fedsearch/internal/query"
@@ -75,17 +76,18 @@ func (c *connector) LoadPushdownTest(ctx context.Context) (isPushed func(*query.
 }
 
 func (c *connector) buildQuery(m *mapping, request source.PageRequest) object {
+	keepsFormat6Hits := request.RuleRevision != source.RuleRevisionCurrent
 	buildWithBudget := func(fragmentClauseBudget int) object {
 		builder := c.newQueryBuilder(m, request.Filter, request.NeedsFormat1Rows())
 		builder.fragmentClauseCount = maxFragmentClauses - fragmentClauseBudget
 		builder.omitsUnindexedKeywords = request.KeyRules != source.KeyRulesCurrent
 		builder.trustsParents = request.RuleRevision != source.RuleRevisionCurrent && request.Order == source.OrderSource
-		builder.keepsFormat6Hits = request.RuleRevision != source.RuleRevisionCurrent
+		builder.keepsFormat6Hits = keepsFormat6Hits
 		return builder.buildWithUnindexed(request.Filter)
 	}
 	const maxClauseCount = 1024 // The default of indices.query.bool.max_clause_count.
 	clause := buildWithBudget(maxFragmentClauses)
-	if countLeafClauses(clause) > maxClauseCount {
+	if countLeafClauses(keepsFormat6Hits, clause) > maxClauseCount {
 		clause = buildWithBudget(0) // Leaves the words to the engine.
 	}
 	if clause != nil {
@@ -94,20 +96,37 @@ func (c *connector) buildQuery(m *mapping, request source.PageRequest) object {
 	return object{"match_all": object{}}
 }
 
-func countLeafClauses(clauses ...object) (count int) {
+// countLeafClauses returns the number of leaves that Lucene compares with its limit. With keepsFormat6Hits, it omits those that the
+// cluster adds to the request.
+func countLeafClauses(keepsFormat6Hits bool, clauses ...object) (count int) {
 	for _, clause := range clauses {
 		conditions, isCompound := clause["bool"].(object)
 		if !isCompound {
 			count++
 		}
+		if !keepsFormat6Hits {
+			count += countImplicitLeaves(clause)
+		}
 		for _, condition := range conditions {
 			switch operands := condition.(type) {
 			case object:
-				count += countLeafClauses(operands)
+				count += countLeafClauses(keepsFormat6Hits, operands)
 			case []object:
-				count += countLeafClauses(operands...)
+				count += countLeafClauses(keepsFormat6Hits, operands...)
 			}
 		}
+	}
+	return count
+}
+
+// countImplicitLeaves counts the terms of a match query after the first, and the match_all that the cluster adds to a lone must_not.
+func countImplicitLeaves(clause object) (count int) {
+	if conditions, _ := clause["bool"].(object); len(conditions) == 1 && conditions["must_not"] != nil {
+		return 1
+	}
+	parametersByPath, _ := clause["match"].(object)
+	for _, parameters := range parametersByPath {
+		count += strings.Count(parameters.(object)["query"].(string), " ")
 	}
 	return count
 }

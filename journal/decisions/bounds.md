@@ -60,3 +60,8 @@ On the seeds 101 to 106, with 500 and 1,000 sources, the p99 of the sources aske
 second site request now. Up to 300 sources nothing changes. Encoding and decoding 1,000 bounds takes about 0.6 ms instead of 0.4, in one run on a loaded machine.
 
 A page now leaves distant sources unasked only behind a direct source whose replies are smaller than a page, which can prove no horizon.
+
+On real TCP with 6 nodes and the 1,000 sources of the seeds 101 to 103, the p99 of `newest` from page 5 on was 1.36, 1.28 and 1.36 times the floor, against 1.53, 1.45 and 2.85 with `521ee719`.
+Each is one run of 20 s, and the later build also has the other changes of its day. The target of 1.3 is missed in two of them. In traces of two other federations, most of the remaining late replies
+took about 100 or 200 ms at a distant site, which matches one or two requests to a source with a latency step. The floor omits that time. A gateway cannot size its first request by a source's latency,
+since the batches and the token would then depend on a clock.

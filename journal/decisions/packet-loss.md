@@ -101,10 +101,47 @@ So the division alone doubled the p99 of the fullest link, although it adds only
 **The target is missed on real machines.** With 200 nodes and 20 sites at 0.3% loss, the p99 of the interleave was 761 ms before these two changes and 706 with them, or 2.3 times the floor. That of `newest` fell from 1,021 ms to 798.
 The sites sent 1.55 times the bytes of a clean run, so only some replies had parity. The hosts withheld 16% of the node machines' CPU time, which probably passed for a queue.
 
+## Losses that the links of a node share
+
+With 6 nodes at 4 pages a second each and 20 sites, 0.3% loss made 35 of 3,492 replies without parity late, and none of 2,719 with it. So the stripes work, and their start was at fault.
+One link of such a node has a late reply about twice a minute. On real TCP 56% of the replies had no parity, and 77% on emulated links, which hide the path as a proxy does.
+
+- **The links of a process pool their losses** (`sharedLossMeter`). Once two have had one within 1,000 replies, every distant link adds parity. A link drops it after 300 replies without a loss of its own.
+  A late reply counts only if no other ended with it, which excludes a stall of the node, and if its server answers the next one promptly, which excludes a frozen replica.
+- **A queue stops parity only on a narrow link.** That is one on which 55% of the headers have waited within the last 10 minutes. Before, 20% sufficed, which a busy host can reach.
+  The rule now also applies behind a proxy, to a link with 10 replies a second or more.
+
+These are single alternating runs of 30 s over 400 sources at 20 sites, with 0.3% loss in both directions, on the seeds 101, 102 and 103. A cell has the p99 of a resume over its floor.
+The later build also has the other changes of its day. Other work loaded the machine.
+
+| Links and order | `521ee719` | With shared losses |
+| --- | --- | --- |
+| emulated, interleave | 1.92; 1.91; 2.06 | 1.26; 1.20; 1.30 |
+| emulated, `newest` | 2.07; 2.60; 1.87 | 1.72; 1.14; 1.40 |
+| real TCP, interleave | 2.00; 2.17; 2.14 | 1.25; 2.66; 1.32 |
+| real TCP, `newest` | 2.95; 2.69; 2.76 | 1.58; 2.20; 1.38 |
+
+Seed 101 has 1.24 and 1.62 without any loss, so its sources are slow. The run of seed 102 on real TCP had a load average above 100, and its repetition had 1.18 and 1.06.
+On seed 903 the gateways sent 1.8 times the bytes of a clean run, and none of the 6,211 replies of that clean run had parity. Each node opens connections for stripes to every site, and a gateway had up to 221 instead of 150.
+
+These are single runs of 30 s of the benchmark of `scripts/compare-redundancy`, with a busy node at 0.3% loss. Each cell is the p99 over the floor.
+
+| Rule | 12 Mbit/s | 12, behind proxies | 18 | 18, behind proxies |
+| --- | --- | --- | --- | --- |
+| Whole replies | 4.44 | | 3.09 | |
+| Before | 4.01 | 54 | 4.39 | 7.33 |
+| No parity while the mean delay is higher with it than without | 6.46 | 62 | 6.45 | 7.30 |
+| The same, remembered for two minutes | 5.66 | 54 | 6.13 | 7.32 |
+| **A narrow link** | 4.42 | 4.34 | 3.83 | 4.39 |
+
+The comparison failed because whole replies wait for their own congestion window, so they are no baseline. It is in the commit "Pool the losses of a node's links, and compare the queue with and without parity".
+At 40 Mbit/s, one run under a load average above 100 had 3.37 with the narrow link and 2.99 before. No gain on busy hosts is shown, and 200 nodes have not been tried.
+
 ## Open
 
-- A stall of a node or its host delays headers as a queue does, and stops parity. The kernel's receive timestamps would exclude some of that, and were not tried.
-- A proxy on the node's side of the WAN hides the path from the kernel, and the queue is then not tested. Such a link, if nearly full, still gets worse from each trial of parity.
+- A stall of a node or its host delays headers as a queue does, and stops parity if it affects most of them. The kernel's receive timestamps would exclude some of that, and were not tried.
+- Behind a proxy, many quiet nodes can fill a link with parity until a quarter of their replies are late. A busy link with more than about 15 ms of jitter gets no parity.
+- A node that has just started has no parity until two of its links have had a loss, which takes some hundred replies.
 - After a lasting rise of the round trip, a link counts as slow and has no stripes, since the estimate rises by only 1 ms a second.
 - A gateway states one loss for all nodes, so a lossy path to many of them gives the others parity too. Behind a proxy it sees no loss, and each node learns for itself.
 - A request above 16 KB gets no stripes, and waits for slow start itself.

@@ -181,10 +181,10 @@ func (c *stateCodec) startSources(state *merge.State, rowsPerMatch merge.RowsPer
 			*current = merge.SourceState{Status: merge.Exhausted}
 		default:
 			current.StartAtFrontier(key, &c.plan.Sources[index].Source)
-			c.frontier.scanForms[index].startScan(current)
 			if current.RowsPerDelivery = rowsPerDelivery; c.plan.Sources[index].IsFiltered {
 				current.RowsPerMatch = rowsPerMatch
 			}
+			c.frontier.scanForms[index].startScan(current)
 		}
 	}
 }

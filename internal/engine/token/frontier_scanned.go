@@ -9,7 +9,7 @@ import (
 // A source that its gateway scans has no null_keys, so no key says which of its rows without a time it has consumed. It keeps its
 // continuation while a frontier has space for that, and otherwise a scanForm.
 
-// scanForm says where a scanned source that has only a bound starts. Each form costs more than the one before it.
+// scanForm says where a scanned source that has only a bound starts. Up to formRestart, each form costs more than the one before it.
 type scanForm uint8
 
 const (
@@ -22,6 +22,8 @@ const (
 	formGapPassed
 	// formRestart reads the source again with marks, at the end of the order. Its next row has LastKey, and any rows may follow that.
 	formRestart
+	// formEnded has no remaining row. Coarse bounds omit that, and a start at the frontier would repeat rows without a time.
+	formEnded
 
 	scanFormWidth = 3
 )
@@ -31,6 +33,8 @@ func selectScanForm(current *merge.SourceState, key iterator.Key) (_ scanForm, i
 	isUnread, isAtTail := current.Continuation == iterator.Continuation{}, current.Bound == iterator.LastKey
 	gapState, isKeyStart := current.Continuation.GetGapState(key)
 	switch {
+	case !current.HasRemainingRows():
+		return formEnded, true
 	case isAtTail && (!isUnread || current.IsRestarted):
 		return formRestart, isUnread
 	case isUnread:
@@ -83,6 +87,8 @@ func (form scanForm) startScan(current *merge.SourceState) {
 		fallthrough
 	case formUnread:
 		current.Continuation, current.HasSeekKey = iterator.Continuation{}, false
+	case formEnded:
+		*current = merge.SourceState{Status: merge.Exhausted}
 	case formGapUnread:
 		current.Continuation = iterator.NewKeyStart(key, iterator.GapUnread)
 	case formGapPassed:

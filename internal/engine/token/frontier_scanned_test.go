@@ -4,12 +4,15 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
+	"github.com/fedsearch/fedsearch/internal/engine/iterator"
+	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 )
 
@@ -46,4 +49,25 @@ func TestFrontierOfFormat6WithScannedSourcesOpens(t *testing.T) {
 		}
 	}
 	require.Equal(t, int64(50), consumedRowCount)
+}
+
+func TestFullFrontierKeepsTheEndOfEveryScannedSource(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	inputs, directory := newScannedDirectory(t, 600)
+	created := findFullCatalogToken(t, random, inputs, directory)
+	for ownCount := 0; ownCount <= 40; ownCount += 2 { // The continuations of these sources leave less and less space for the bounds.
+		state := generateWorstState(random, created.Plan)
+		state.Turn, state.Watermark.Key = 0, iterator.NewKey(0)
+		for index := ownCount; index < len(state.Sources); index++ {
+			state.Sources[index] = merge.SourceState{Status: merge.Exhausted}
+			if random.IntN(2) == 0 {
+				state.Sources[index] = merge.SourceState{Bound: iterator.NewKey(1 + random.Int64N(1<<50)), HasHead: true}
+			}
+		}
+		restored := created.RestoreState(state)
+		require.NotNil(t, restored)
+		for index, expected := range state.Sources {
+			require.Equal(t, expected.HasRemainingRows(), restored.Sources[index].HasRemainingRows(), "source %d beside %d continuations", index, ownCount)
+		}
+	}
 }

@@ -151,3 +151,29 @@ func TestDirectoryOfDamagedFilesDoesNotRefuseThePage(t *testing.T) {
 	}
 	assert.Contains(t, conformance.SearchIDs(t, opened, "zebra"), "z/healthy.txt")
 }
+
+func TestSampleReachesTheFilesBelowManyDirectories(t *testing.T) {
+	openShare := func(failingName string, namesByUser ...string) *connector {
+		contentByPath := map[string]string{}
+		for index := range 2 * maxSampledDirectoryCount {
+			for _, name := range namesByUser {
+				contentByPath["user"+strconv.Itoa(index)+"/"+name] = "zebra"
+			}
+		}
+		opened := newSubject(t, writeFiles(t, t.TempDir(), contentByPath), "").OpenConnector(t).(*connector)
+		opened.lstat = func(root *os.Root, name string) (fs.FileInfo, error) {
+			if path.Base(name) == failingName {
+				return nil, &fs.PathError{Op: "lstat", Path: name, Err: syscall.ESTALE}
+			}
+			return root.Lstat(name)
+		}
+		return opened
+	}
+	t.Run("healthy", func(t *testing.T) {
+		assert.Contains(t, conformance.SearchIDs(t, openShare("archive", "archive", "2024/mail/a.txt"), "zebra"), "user7/2024/mail/a.txt")
+	})
+	t.Run("failed", func(t *testing.T) {
+		opened := openShare("a.txt", "2024/mail/a.txt")
+		conformance.RequireFailure(t, opened, conformance.NewRequest(t, opened, "zebra"), api.SourceUnreachable, syscall.ESTALE.Error())
+	})
+}

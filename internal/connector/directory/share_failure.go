@@ -3,6 +3,7 @@ package directory
 import (
 	"os"
 	"path"
+	"slices"
 	"syscall"
 )
 
@@ -10,9 +11,10 @@ import (
 // so only the other files tell the two apart.
 
 const (
-	// A sample has up to maxSampledEntryCount entries of each of maxSampledDirectoryCount directories.
+	// A sample has up to maxSampledEntryCount entries of each of maxSampledDirectoryCount directories at each depth up to maxSampledDepth.
 	maxSampledEntryCount     = 64
 	maxSampledDirectoryCount = 64
+	maxSampledDepth          = 16
 )
 
 // shareFailures are the errors that either one entry or a whole share can have.
@@ -20,38 +22,48 @@ var shareFailures = []error{syscall.EIO, syscall.ESTALE}
 
 // requireReadableFile returns an error of the source if several entries below root have one of shareFailures, and no sampled file is readable.
 func (c *connector) requireReadableFile(root *os.Root) error {
-	var failures []error
-	recordFailure := func(err error) {
-		if isAnyOf(err, shareFailures) {
-			failures = append(failures, err)
-		}
-	}
-	directoryPaths := []string{"."}
-	for index := range maxSampledDirectoryCount {
-		if index == len(directoryPaths) {
-			break
-		}
-		names, err := sampleNames(root, directoryPaths[index])
-		recordFailure(err)
-		for _, name := range names {
-			entryPath := path.Join(directoryPaths[index], name)
-			info, err := c.lstat(root, entryPath)
-			switch {
-			case err != nil:
-			case info.IsDir():
-				directoryPaths = append(directoryPaths, entryPath)
-			case info.Mode().IsRegular() && info.Size() > 0:
-				if err = readFirstByte(root, entryPath); err == nil {
-					return nil
-				}
-			}
-			recordFailure(err)
-		}
-	}
-	if len(failures) > 1 {
-		return newAccessError(failures[0])
+	sample := shareSample{owner: c, root: root}
+	if !sample.findReadableFile(".", maxSampledDirectoryCount, 0) && len(sample.failures) > 1 {
+		return newAccessError(sample.failures[0])
 	}
 	return nil
+}
+
+// shareSample is the state of one call of requireReadableFile.
+type shareSample struct {
+	owner    *connector
+	root     *os.Root
+	failures []error
+}
+
+func (s *shareSample) recordFailure(err error) {
+	if isAnyOf(err, shareFailures) {
+		s.failures = append(s.failures, err)
+	}
+}
+
+// findReadableFile samples directoryPath, and up to directoryCount directories at each depth below it.
+func (s *shareSample) findReadableFile(directoryPath string, directoryCount, depth int) (isFound bool) {
+	names, err := sampleNames(s.root, directoryPath)
+	s.recordFailure(err)
+	var childPaths []string
+	for _, name := range names {
+		entryPath := path.Join(directoryPath, name)
+		info, err := s.owner.lstat(s.root, entryPath)
+		switch {
+		case err != nil:
+		case info.IsDir() && len(childPaths) < directoryCount && depth < maxSampledDepth:
+			childPaths = append(childPaths, entryPath)
+		case info.Mode().IsRegular() && info.Size() > 0:
+			if err = readFirstByte(s.root, entryPath); err == nil {
+				return true
+			}
+		}
+		s.recordFailure(err)
+	}
+	return slices.ContainsFunc(childPaths, func(childPath string) bool {
+		return s.findReadableFile(childPath, directoryCount/len(childPaths), depth+1)
+	})
 }
 
 func sampleNames(root *os.Root, directoryPath string) ([]string, error) {

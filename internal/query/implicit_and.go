@@ -19,7 +19,7 @@ const (
 	maxAddressSpaceCount   = 2
 	maxScopedBoundaryCount = 1
 	maxListNoteCount       = 10
-	// maxItemWordCount is the mean number of words on a line above which lines are a passage of text, and no list.
+	// maxItemWordCount is the mean number of words on a line, and between commas, above which lines are a passage of text, and no list.
 	maxItemWordCount = 4
 )
 
@@ -194,7 +194,15 @@ func mayBeSeparateTerms(run []conjunct, isOnOwnLine bool) bool {
 // isPassage reports whether run is text that is wrapped over several lines.
 func isPassage(run []conjunct, countByBoundary map[boundary]int) bool {
 	lineBreakCount := countByBoundary[boundaryLineBreak]
-	return lineBreakCount > 0 && countByBoundary[boundarySpace] == 0 && !run[0].terms[0].isNegated && len(run) > maxItemWordCount*(lineBreakCount+1)
+	// A list with commas can be wrapped too.
+	separatorCount := 0
+	for _, operand := range run {
+		if body := operand.getBody(); strings.TrimRight(body, listSeparators) != body {
+			separatorCount++
+		}
+	}
+	return lineBreakCount > 0 && countByBoundary[boundarySpace] == 0 && !run[0].terms[0].isNegated &&
+		len(run) > maxItemWordCount*(max(lineBreakCount, separatorCount)+1)
 }
 
 // hasLowerCaseLine reports whether a line of run after the first has only words in lower case.

@@ -51,6 +51,8 @@ func TestBrokenListIsRefusedAtItsFault(t *testing.T) {
 		"custodian:(Dana\t^Weiss\nBob\tLee)", "custodian:(1. alice\n^2. bob)", "custodian:(ali*\n^bob*)", "from:(Weiss, Dana\n^Lee, Bob)",
 		"invoice -alice\n^\"Bob Lee\"\ncarol*\ntime>2024-03-01", "-text:alice\n^bob\ncarol", "x\n-a\n^b\nc\nd\ne\nf\ng",
 		"custodian:alice\t^bob\tcarol", "id:a17\n^a18\na19", "custodian:dweiss\n^u0417\nu0418", "custodian:a.lee\n^b.king\nc.day", "custodian:Lee\n^de Vries\nKing", "custodian:a\n^b\nc\nd\ne\nf\ng",
+		"from:Dana Weiss, ^Bob Lee, Carol King, Ann Day,\nAl Roy, Ed Fox, Jo Ott", "custodian:Dana Weiss; ^Ann de Vries;\nJan van Berg; Al de Roy",
+		"custodian:Dana Weiss, ^Bob Lee, Carol King, Ann Day, Al Roy, Ed Fox\nfee",
 		"Dana Weiss\n^Bob Lee\nCarol King\nAnn de Vries\nJo Day\nAl Roy\nEd Fox", "custodian:(alice ^bob)", "custodian:(alice\nbob) ^custodain:carol", "-^Draft Dana <@a>",
 	} {
 		marked = expandAddresses(marked)
@@ -176,7 +178,7 @@ func TestRestatedQueryKeepsTheMeaningOfGrammar6(t *testing.T) {
 func TestCustodianBeforeTwoPlainLinesKeepsItsMeaning(t *testing.T) {
 	for _, text := range []string{
 		"custodian:dana\nkickback\nbribe", "custodian:alice\nbob\ncarol", "from:Dana\r\nkickback\r\nZurich\r\n", "custodian:dana\nwire transfer\noffshore\n2024",
-		strings.Repeat("the fee was paid by wire to the agent\n", 12), "custodian:dana\n" + strings.Repeat("the fee was paid by wire\n", 8),
+		strings.Repeat("the fee, which was paid by wire\n", 12), strings.Repeat("the fee was paid by wire to the agent\n", 12), "custodian:dana\n" + strings.Repeat("the fee was paid by wire\n", 8),
 	} {
 		earlier, err := Grammar6.Parse(text)
 		require.NoError(t, err, text)

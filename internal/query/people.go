@@ -11,8 +11,8 @@ const (
 	participantsField = "participants"
 	// PartyDelimiters end a party of a list, or the name before its address. A comma may also lie inside a name.
 	PartyDelimiters = ";|<>()[]{}\"“”\t\r\n；、，"
-	// PartySeparators lie inside no name of a person.
-	PartySeparators = ";|<>/&\t；、"
+	// PartySeparators lie between no two words of one name.
+	PartySeparators = ";|<>()[]\"“”/&\t；、"
 	// NameSuffix turns the name of a field of addresses into that of the field with their display names.
 	NameSuffix = "_name"
 )

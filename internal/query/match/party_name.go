@@ -55,24 +55,32 @@ func (n *partyNameNode) evaluate(state *evaluation) truthValue {
 	return max(truthUnknown, truthValue(n.getPartyMatcher().Evaluate(&row)))
 }
 
-// lineReplacer makes a separator of each line break, except one that folds a header field.
-var lineReplacer = strings.NewReplacer("\r\n ", " ", "\n ", " ", "\r\n\t", " ", "\n\t", " ", "\n", ";", "，", ",")
+// lineReplacer makes a separator of each line break. One before an indented line may also fold a name, so it becomes a comma.
+var lineReplacer = strings.NewReplacer(",\r\n", ",", ",\n", ",", "\r\n ", ",", "\n ", ",", "\r\n\t", ",", "\n\t", ",", "\n", ";", "\r", ";", "，", ",")
 
 // splitParties returns the names and addresses of text. A comma separates two unless it follows what may be a surname.
 func (n *partyNameNode) splitParties(text string, buffers *normalizer) (parties []string) {
 	isSeparator := func(character rune) bool { return strings.ContainsRune(query.PartySeparators, character) }
 	for list := range strings.FieldsFuncSeq(lineReplacer.Replace(text), isSeparator) {
 		items := strings.Split(strings.Trim(list, ", "), ",")
+		// An item of several words may be a full name or a surname. After one, only the last two items are known to be a pair.
+		isPairingKnown := true
 		for index := 0; index < len(items); index++ {
 			party := items[index]
-			if index+1 < len(items) && n.mayBeSurname(party, buffers) {
+			if index+1 < len(items) && (isPairingKnown || index+2 == len(items)) && !startsWithAddress(items[index+1]) && n.mayBeSurname(party, buffers) {
 				index++
 				party += "," + items[index]
 			}
+			isPairingKnown = isPairingKnown && strings.Contains(party, ",") || strings.Contains(party, "@")
 			parties = append(parties, party)
 		}
 	}
 	return parties
+}
+
+func startsWithAddress(item string) bool {
+	word, _, _ := strings.Cut(strings.TrimSpace(item), " ")
+	return strings.Contains(word, "@")
 }
 
 // mayBeSurname is true for one word besides any titles, and for words that a name of n has in this order.

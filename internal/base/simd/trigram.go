@@ -16,7 +16,9 @@ func (t *Trigrams) allows(offset int, value byte) bool {
 // fewer than three bytes left.
 func FindTrigram(data []byte, index int, trigrams *Trigrams) int {
 	if hasAVX2 {
-		index = findTrigramAVX2(data, index, trigrams)
+		if index = findTrigramAVX2(data, index, trigrams); len(data)-index > vectorSize+1 {
+			return index
+		}
 	}
 	return findTrigramPortable(data, index, trigrams)
 }

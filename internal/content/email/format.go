@@ -100,11 +100,15 @@ func (p *Part) renderDecodedText(decoded string) (_ reading.Text, links []readin
 		text = removeEnrichedCommands(text)
 	case isCalendarOrContact(p.MediaType):
 		text = escapeReplacer.Replace(text)
-	case strings.EqualFold(p.Parameters["format"], "flowed") && strings.EqualFold(p.Parameters["delsp"], "yes"):
+	case p.deletesFlowedSpaces():
 		// Without delsp a line ends between words, so joining the lines would change no match.
 		text = joinFlowedLines(text)
 	}
 	return reading.Text{Value: text}, nil
+}
+
+func (p *Part) deletesFlowedSpaces() bool {
+	return strings.EqualFold(p.Parameters["format"], "flowed") && strings.EqualFold(p.Parameters["delsp"], "yes")
 }
 
 // removeEnrichedCommands removes the markup of RFC 1896.

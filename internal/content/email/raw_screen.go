@@ -83,7 +83,7 @@ func ScreenRaw(scan *match.SourceScan, rawHeader, body []byte) (date string, isD
 		return "", false
 	}
 	if structure == nil {
-		return date, s.addPlainText(body)
+		return date, s.addPlainText(new(Part), body)
 	}
 	return date, s.addPart(NewPart(structure, body))
 }
@@ -200,53 +200,65 @@ func hasNameParameter(parameters map[string]string) bool {
 
 func (s *rawScreener) addUndisplayed(raw []byte) (isDecided bool) {
 	raw = trimUndisplayed(raw)
-	return len(raw) == 0 || s.addPlainText(raw)
+	return len(raw) == 0 || s.addPlainText(new(Part), raw)
 }
 
 // addPlainText adds a text without a label and a transfer encoding.
-func (s *rawScreener) addPlainText(content []byte) (isDecided bool) {
+func (s *rawScreener) addPlainText(part *Part, content []byte) (isDecided bool) {
 	isUTF8 := utf8.Valid(content)
-	return (isUTF8 || isWestern(content)) && s.addContent(content, !isUTF8)
+	return (isUTF8 || isWestern(content)) && s.addContent(part, content, !isUTF8)
 }
 
 func (s *rawScreener) addText(part *Part) (isDecided bool) {
 	content := part.decodeBody()
 	switch label := part.selectCharset(content); {
 	case isDefaultLabel(label):
-		return s.addPlainText(content)
+		return s.addPlainText(part, content)
 	case !isSingleByteLabel(label):
 		return false
 	case isASCII(content):
-		return s.addContent(content, false)
+		return s.addContent(part, content, false)
 	default:
 		if hasAdjacentHighBytes(content) {
 			return false
 		}
 		decoded, isKnown := DecodeCharset(label, content)
 		_, isPlausible := decodeUndeclared(label, content, decoded)
-		return isKnown && isPlausible && s.addContent(content, true)
+		return isKnown && isPlausible && s.addContent(part, content, true)
 	}
 }
 
 // addContent adds a text in UTF-8, or else in a charset of single bytes.
-func (s *rawScreener) addContent(content []byte, hasSingleBytes bool) (isDecided bool) {
+func (s *rawScreener) addContent(part *Part, content []byte, hasSingleBytes bool) (isDecided bool) {
 	// hasFileSignature and mayHoldEncodedText test for these.
-	if bytes.HasPrefix(content, []byte("%PDF-")) || hasBase64(content) || hasSingleBytes && hasAdjacentHighBytes(content) ||
-		encoded.HasUndeclaredEncoding(content) {
+	if bytes.HasPrefix(content, []byte("%PDF-")) || hasBase64(content) || hasSingleBytes && hasAdjacentHighBytes(content) {
 		return false
 	}
 	var buffer [32]reading.Alternative
 	escapes, isSimple := s.outline.ScanText(buffer[:0], content)
+	if !isSimple || (part.deletesFlowedSpaces() || encoded.MayHaveUndeclaredEncoding(content, escapes)) && part.mayDisplayUndeclaredEncoding(content) {
+		return false
+	}
 	for index := 0; hasSingleBytes && index < len(escapes); index++ {
 		// addOtherCharsets also reads the character of a reference as a byte.
 		if text := escapes[index].Text; text[0] >= utf8.RuneSelf && text != "\u00a0" {
 			escapes[index].Text += "\xff"
 		}
 	}
-	if isSimple {
-		s.AddSource(content, escapes)
+	s.AddSource(content, escapes)
+	return true
+}
+
+// mayDisplayUndeclaredEncoding reports whether content, the decoded body, has such an encoding in its text or in a link. It is also
+// true if content is too large to render outside the account of a request.
+func (p *Part) mayDisplayUndeclaredEncoding(content []byte) bool {
+	if len(content) > match.WindowBytes {
+		return true
 	}
-	return isSimple
+	p.budget = reading.NewBudget(reading.Account{MaxBytes: match.WindowBytes}, len(content))
+	text, links, _ := p.renderText(content)
+	return p.budget.IsExhausted() ||
+		slices.ContainsFunc(append(links, text), func(text reading.Text) bool { return encoded.HasUndeclaredEncoding(text.Value) })
 }
 
 // hasAdjacentHighBytes reports whether some bytes of content may be read both as one character and as several.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
@@ -251,4 +252,38 @@ func TestRawScreenLeavesAnUndeclaredEncodingToTheExtraction(t *testing.T) {
 		require.False(t, checkRawScreen(t, "\r\n", body), body)
 	}
 	require.True(t, checkRawScreen(t, "\r\n", "'ze' + 'bra'\n| a | wire |\n|   | fees |\n"))
+}
+
+func TestRawScreenFindsAnUndeclaredEncodingInTheDisplayedText(t *testing.T) {
+	const html, dump = "Content-Type: text/html\r\n\r\n", " 7a65 6272 6120 7a65 6272 6120 7a65 6272"
+	for _, message := range []string{
+		"\r\n00001230:" + dump + "\n", "\r\nSee\r0000" + dump + "\r", html + "<div>See</div><div>00000000:" + dump + "</div>",
+		html + "See<br>0x0010:" + strings.ReplaceAll(dump, " ", "&nbsp;"), html + "<p><b>0000</b>" + strings.ReplaceAll(dump, " ", "</span> <span class=x>"),
+		html + "&#43;AHoAZQ-bra", html + "+AHo<wbr>AZQ-bra", html + "+<b>AHoAZQ</b>-bra", html + "+AHoAZQ&#45;bra", html + "~{&lt;X?[~}",
+		html + "0000<b>10</b>" + dump, html + "x<wbr>n--zrich-kva", html + "xn-<wbr>-zrich-kva", html + "ze&#91;i&#93;bra", html + "ze<b>[i]</b>bra", html + `ze\<b>fB</b>bra`, html + `<a href="http://xn--zrich-kva.example">a</a>`,
+		"Content-Type: text/plain; format=flowed; delsp=yes\r\n\r\n+AHo \r\nAZQ-bra",
+	} {
+		rawHeader, body, _ := strings.Cut("A: b\r\n"+message, "\r\n\r\n")
+		assert.False(t, checkRawScreen(t, rawHeader+"\r\n\r\n", body), message)
+	}
+	for _, body := range []string{"Tel. &#43;41&nbsp;31 C++<br>", "a[<i>1</i>]", "<td>2010</td>" + strings.Repeat("<td>123</td>", 20)} {
+		assert.True(t, checkRawScreen(t, html, body), body)
+	}
+}
+
+func BenchmarkScreenRaw(b *testing.B) {
+	const line = "The next index of the tax office lists 120 accounts, and 30 of them - all in Bern - were closed in 2010."
+	for name, message := range map[string][2]string{
+		"plain": {"Subject: Report\r\n\r\n", strings.Repeat(line+"\r\n", 40)},
+		"html":  {"Content-Type: text/html\r\n\r\n", strings.Repeat(`<p style="margin:0 10px">`+line+"&nbsp;</p>\r\n", 40)},
+	} {
+		b.Run(name, func(b *testing.B) {
+			screen, rawHeader, body := match.NewScreen(newTermFilter(query.OpMatch, "zebra")), []byte(message[0]), []byte(message[1])
+			for b.Loop() {
+				if _, isDecided := ScreenRaw(&match.SourceScan{Screen: screen}, rawHeader, body); !isDecided {
+					b.Fatal("ScreenRaw did not decide the message")
+				}
+			}
+		})
+	}
 }

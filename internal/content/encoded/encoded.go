@@ -31,10 +31,16 @@ func FindAlternatives(text string) []reading.Alternative {
 	return findWithinLimits(text, limits{alternativeCount: maxAlternativeCount, layerBytes: maxLayerBytes, stepCount: maxStepCount})
 }
 
-func findWithinLimits(text string, remaining limits) []reading.Alternative {
-	if !strings.Contains(text, "\n") {
-		text = strings.ReplaceAll(text, "\r", "\n") // These are the line ends of classic Mac OS.
+// convertLineEnds replaces the line ends of classic Mac OS.
+func convertLineEnds(text string) string {
+	if strings.Contains(text, "\n") {
+		return text
 	}
+	return strings.ReplaceAll(text, "\r", "\n")
+}
+
+func findWithinLimits(text string, remaining limits) []reading.Alternative {
+	text = convertLineEnds(text)
 	alternatives := findAlternatives(text, 0, &remaining)
 	if remaining.isExceeded() {
 		return []reading.Alternative{reading.Unlisted()}

@@ -10,6 +10,8 @@ import (
 // dumpLineBytes is the number of bytes that xxd, hexdump -C, od, tcpdump and Wireshark show on a line.
 const dumpLineBytes = 16
 
+const minOffsetDigitCount, maxOffsetDigitCount = 4, 16
+
 // visitHexDumpLines calls visit with each line of a hex dump, including its line break, and the text of its bytes, until that returns false.
 func visitHexDumpLines(text string, visit func(start, end int, decoded string) bool) {
 	// pending holds the start of a character that the next line completes.
@@ -50,7 +52,6 @@ func findIncompleteCharacter(content []byte) int {
 
 // parseDumpLine returns the bytes of a line that starts with an offset, or nil.
 func parseDumpLine(line string) (content []byte) {
-	const minOffsetDigitCount, maxOffsetDigitCount = 4, 16
 	start := 0
 	for start < len(line) && (line[start] <= ' ' || line[start] == '>') {
 		start++

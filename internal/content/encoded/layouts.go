@@ -136,8 +136,12 @@ func leavesCellEmpty(upper, lower []tableCell) bool {
 
 // addWrappedCells joins each upper cell to the lower one if the first word of that would not have fitted into it.
 func (s *scanner) addWrappedCells(upper, lower []tableCell) {
-	const paddingWidth = 2
+	// A column below minWidth holds flags or codes.
+	const paddingWidth, minWidth = 2, 5
 	for index, cell := range upper {
+		if cell.width < minWidth {
+			continue
+		}
 		text, continuation := s.text[cell.start:cell.end], s.text[lower[index].start:lower[index].end]
 		word, _, _ := strings.Cut(continuation, " ")
 		isFull := utf8.RuneCountInString(text+" "+word) > cell.width-paddingWidth

@@ -1,9 +1,12 @@
 package encoded
 
 import (
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/testutil/phrase"
 )
@@ -13,7 +16,7 @@ const hexDump = "00000000: 5468 6520 6167 656e 7420 746f 6f6b 205a  The agent to
 
 var phraseByUndeclaredText = map[string]string{
 	"in Z+APw-rich": "in Zürich", "Stra+AN8-e": "Strasse", "a +BD4EQgQ6BDAEQg fee": "a откат fee", "+Z3FOrA-": "東京", "dana+AEA-north.example": "dana@north.example",
-	"a ~{;X?[~} fee": "回扣", "www.xn--zrich-kva.example": "www.zürich.example",
+	"a ~{;X?[~} fee": "回扣", "www.xn--zrich-kva.example": "www.zürich.example", "A@XN--ZRICH-KVA.EXAMPLE": "zürich.example",
 	"a kick[i]back[/i]": "a kickback", "a [B]kick[/B]back": "a kickback", `a kick\fBback\fR was`: "a kickback was", `the \fIwire\fP transfer`: "the wire transfer",
 	hexDump: "agent took Zürich a kickbaçk",
 	"00000000  74 68 65 20 61 67 65 6e  74 27 73 20 6b 69 63 6b  |the agent's kick|\r\n00000010  62 61 63 6b                                       |back|\r\n": "s kickback",
@@ -44,12 +47,37 @@ func TestOrdinaryTablesQuotesAndSumsHaveNoAlternatives(t *testing.T) {
 	for _, text := range []string{
 		"| name | item |\n|------|------|\n| Dana | wire |\n| Bob  | fees |",
 		"+------+------+\n| name | item |\n+------+------+\n| Dana | wire |\n| Bob  | fees |\n+------+------+",
-		"| a | wire          |\n|   | fees", "17|wire|paid\n|transfer|", "Dana Weiss | Legal\nNorth Ltd | Bern",
+		"|Y|N|Y|\n|N| |Y|\n", "|CH |EUR|\n|   |USD|\n", "| a | wire          |\n|   | fees", "17|wire|paid\n|transfer|", "Dana Weiss | Legal\nNorth Ltd | Bern",
 		`He said "yes". "No", she said, "maybe" & left. ["kick", "back"] "a" "b"`,
 		"Call +41 31 0000 12 12 or dana+legal@north.example on C++ and Ctrl+Alt-Del, R+D-led, Java+Python-based, UTC+0100- [a] ~5",
 		"1000 10 20 30 40 50 60 70 80\n2000 11 21 31 41 51 61 71 81 91",
 	} {
 		assert.Empty(t, FindAlternatives(text), text)
-		assert.False(t, HasUndeclaredEncoding([]byte(text)), text)
+		assert.False(t, HasUndeclaredEncoding(text), text)
 	}
+}
+
+func TestMayHaveUndeclaredEncodingAcceptsEachDecodedText(t *testing.T) {
+	pieces := []string{
+		"+", "+", "AHo", "APw", "Z3FOrA", "-", "~{", ";X", "~}", "xn--", "zrich-kva", `\f`, "B", "[", "/", "i", "]", "a", " ", "\n", "é", "語",
+		"\n0x", "1230", "00a0:", strings.Repeat(" 7a65", 8), strings.Repeat(" 7A\u00a0", 16),
+	}
+	random, decodedCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range 100_000 {
+		var text string
+		for range 1 + random.IntN(6) {
+			text += pieces[random.IntN(len(pieces))]
+		}
+		isDecoded := false
+		noteMatch := func(int, int, string) bool {
+			isDecoded = true
+			return false
+		}
+		visitUndeclaredEncodings(text, noteMatch)
+		if visitHexDumpLines(text, noteMatch); isDecoded {
+			decodedCount++
+			require.True(t, MayHaveUndeclaredEncoding([]byte(text), nil), text)
+		}
+	}
+	assert.Greater(t, decodedCount, 1000)
 }

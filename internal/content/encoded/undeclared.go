@@ -13,11 +13,11 @@ import (
 	"github.com/fedsearch/fedsearch/internal/base/utf7"
 )
 
-// These encodings delete or produce letters, and have no hazard in package outline. So a raw screen seeks them with HasUndeclaredEncoding.
+// These encodings delete or produce letters, and have no hazard in package outline. So a raw screen seeks them in the displayed text.
 
 var (
 	hzPattern       = regexp.MustCompile(`^~\{(?:[!-w][!-~])+~\}`)
-	punycodePattern = regexp.MustCompile(`^xn--[a-z\d-]{1,59}`)
+	punycodePattern = regexp.MustCompile(`^(?:xn|XN)--[A-Za-z\d-]{1,59}`)
 	roffFontPattern = regexp.MustCompile(`^\\f(?:[BIPR]|\(C[BIRW]|\[[BCIPR]{0,2}\])`)
 	wikiTagPattern  = regexp.MustCompile(`^\[/?[BISUbisu]\]`)
 )
@@ -27,31 +27,14 @@ var undeclaredEncodings = []struct {
 	opener string
 	decode func(text string, start int) (decoded string, length int)
 }{
-	{"+", decodeUTF7}, {"~{", decodeHZ}, {"xn--", decodePunycode}, {`\f`, decodeRoffFont}, {"[", decodeWikiTag},
+	{"+", decodeUTF7}, {"~{", decodeHZ}, {"xn--", decodePunycode}, {"XN--", decodePunycode}, {`\f`, decodeRoffFont}, {"[", decodeWikiTag},
 }
 
-// HasUndeclaredEncoding reports whether content has UTF-7, HZ, Punycode, a hex dump, or a tag of roff or a wiki that FindAlternatives decodes.
-func HasUndeclaredEncoding(content []byte) (isFound bool) {
-	text := unsafe.String(unsafe.SliceData(content), len(content))
-	noteMatch := func(int, int, string) bool {
-		isFound = true
-		return false
-	}
-	visitUndeclaredEncodings(text, noteMatch)
-	if !isFound && hasFirstDumpOffset(text) {
-		visitHexDumpLines(text, noteMatch)
-	}
-	return isFound
-}
-
-// hasFirstDumpOffset reports whether text has the offset of the first line of a hex dump.
-func hasFirstDumpOffset(text string) bool {
-	for {
-		_, rest, isFound := strings.Cut(text, "0000")
-		if text = strings.TrimLeft(rest, "0"); !isFound || strings.HasPrefix(text, ":") || strings.HasPrefix(text, " ") {
-			return isFound
-		}
-	}
+// HasUndeclaredEncoding reports whether text has UTF-7, HZ, Punycode, a hex dump, or a tag of roff or a wiki that FindAlternatives decodes.
+func HasUndeclaredEncoding(text string) bool {
+	s := scanner{text: convertLineEnds(text), limits: new(limits)} // The first alternative exceeds these limits.
+	s.scanUndeclaredEncodings()
+	return s.limits.isExceeded()
 }
 
 // visitUndeclaredEncodings calls visit with the range and the decoding of each of undeclaredEncodings, until that returns false.
@@ -73,6 +56,9 @@ func visitUndeclaredEncodings(text string, visit func(start, end int, decoded st
 }
 
 func (s *scanner) scanUndeclaredEncodings() {
+	if !MayHaveUndeclaredEncoding(unsafe.Slice(unsafe.StringData(s.text), len(s.text)), nil) {
+		return
+	}
 	visitUndeclaredEncodings(s.text, func(start, end int, decoded string) bool {
 		s.addVariant(start, end, decoded)
 		return !s.limits.isExceeded()
@@ -88,7 +74,7 @@ func decodeUTF7(text string, start int) (decoded string, length int) {
 	// maxPlusCount bounds the times that a byte of text is read.
 	const minEncodedBytes, maxEncodedBytes, maxPlusCount = 3, 256, 8
 	rest := text[start+1 : min(len(text), start+1+maxEncodedBytes)]
-	for plusCount := 0; length < len(rest) && ((rest[length]|0x20)-'a' < 26 || isDigitAt(rest, length) || rest[length] == '+' || rest[length] == '/'); length++ {
+	for plusCount := 0; length < len(rest) && isBase64Byte(rest[length]); length++ {
 		if rest[length] == '+' {
 			if plusCount++; plusCount > maxPlusCount {
 				return "", 0
@@ -114,6 +100,10 @@ func decodeUTF7(text string, start int) (decoded string, length int) {
 	return decoded, length
 }
 
+func isBase64Byte(value byte) bool {
+	return (value|0x20)-'a' < 26 || value-'0' < 10 || value == '+' || value == '/'
+}
+
 // isUnusualCharacter is false for the letters and the punctuation of the scripts that mail in UTF-7 has.
 func isUnusualCharacter(character rune) bool {
 	const arabicEnd, hanStart = 0x700, 0x4e00
@@ -134,7 +124,7 @@ func decodeHZ(text string, start int) (decoded string, length int) {
 
 func decodePunycode(text string, start int) (decoded string, length int) {
 	encoded := punycodePattern.FindString(text[start:])
-	decoded, err := idna.Punycode.ToUnicode(encoded)
+	decoded, err := idna.Punycode.ToUnicode(strings.ToLower(encoded))
 	if err != nil {
 		return "", 0
 	}

@@ -42,7 +42,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | No. | What happens | State |
 | --- | --- | --- |
 | K1 | On 75e3c777, 1 of 12,084 walks of a constantly changing unordered source with fixed pages lost 5 unchanged rows. It fits the limit of two opposite shifts, but ten reruns of the seed did not show it. | Not examined. |
-| K2 | A gateway with `memory_limit: 128MiB`, 32 clients and rows of 200 to 750 KB reaches 123 to 139 MiB if other processes take its cores, and 120 MiB otherwise. | [Fixed](bugs/gateway/gateway-blocks-exceed-memory-limit.md) but for that excess. |
+| K2 | A gateway with `memory_limit: 128MiB`, 32 clients and rows of 200 to 750 KB reaches 123 to 139 MiB if other processes take its cores, and 120 MiB otherwise. | [Fixed](bugs/gateway/gateway-blocks-exceed-memory-limit.md) but for that excess, which is [greater at smaller limits](bugs/gateway/overloaded-gateway-exceeds-small-memory-limit.md). |
 | K3 | Four concurrent exports of mails of 1 MB with colored logs took a node to 511 to 561 MiB at the default limit of 512, in 5 of 6 runs. Cause not established; no later measurement is recorded. | Not examined. |
 | K4 | At ten times its peak, a node serves only 13 to 32% of that peak, with a p99 of up to 27 times the floor, also without TLS and with HTTP/2. `overload_collapses_goodput` failed once (22%) beside other load. Cause not isolated. | Not examined. |
 | K5 | One valid request got `internal_error` under overload through gateways. The log was lost; a cut stripe (fixed in ecb161ac) is only the likely cause. | Not examined. |

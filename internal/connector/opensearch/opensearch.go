@@ -87,6 +87,7 @@ type connector struct {
 	isSettingsEndpointRefused atomic.Bool
 	inlineCheckSupport        atomic.Int32
 	replySizes                replySizes
+	membership                membership
 }
 
 // Open returns the connector of a source of type opensearch.
@@ -158,7 +159,15 @@ func (c *connector) Close() error {
 	return nil
 }
 
-func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
+func (c *connector) FetchPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (next source.Cursor, err error) {
+	err = c.runWithMembershipCheck(ctx, func() (err error) {
+		next, err = c.fetchUncheckedPage(ctx, request, yield)
+		return err
+	})
+	return next, err
+}
+
+func (c *connector) fetchUncheckedPage(ctx context.Context, request source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	if len(request.Locators) > 0 {
 		return source.Cursor{}, c.fetchLocatedRows(ctx, request, yield)
 	}
@@ -254,7 +263,11 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 	if err != nil {
 		return api.HitCount{}, err
 	}
-	count, err := c.countDocuments(ctx, mapping, c.buildQuery(mapping, request))
+	var count int64
+	err = c.runWithMembershipCheck(ctx, func() (err error) {
+		count, err = c.countDocuments(ctx, mapping, c.buildQuery(mapping, request))
+		return err
+	})
 	if !mapping.unreadable.isEmpty() {
 		return api.HitCount{Count: count + 1}, err // The row of the unreadable indexes counts too.
 	}

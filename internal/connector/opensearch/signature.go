@@ -49,5 +49,6 @@ func (c *connector) sendRequest(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, httpsource.ClassifyTransportError(err)
 	}
+	c.membership.recordReply()
 	return response, nil
 }

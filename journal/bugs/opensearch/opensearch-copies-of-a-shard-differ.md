@@ -6,7 +6,6 @@
 - **Fix:** Searches and counts send a constant `preference`. The same walks then returned 100 rows, and from the refresh on 200.
 - **Cost:** One copy of each shard serves all of fedsearch's searches, so replicas add no throughput. If its node hangs, pages time out until the cluster removes it.
   With one of two data nodes paused, that took 34 s, both with and without the preference. The preference also lifts the cluster's restriction of searches to search replicas.
-- **Still open:** The choice changes when a copy is added or lost. And a paused node that the cluster had removed answered from its old copy when it resumed: one walk had 121 of 200
-  refreshed documents. That node does not yet know that it was removed, and a reply without hits does not name the nodes that were searched. So neither a
-  preference for the primary nor a request to the cluster manager proves a reply current.
+- **Still open:** The choice changes when a copy is added or lost. And a node that the cluster has removed answers from its old copy, which the connector
+  [notices only after a pause](resumed-node-omits-documents.md).
 - **Test:** `TestAllRequestsReadTheSameCopyOfAShard`, and the expected failure `TestNodeThatLeftItsClusterOmitsNoDocument`.

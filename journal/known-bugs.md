@@ -88,7 +88,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K50 | Gmail's "Folder size limits" hide older mail with no sign. | A fix is known. |
 | K51 | A Maildir that is restored beside its original shares its UIDVALIDITY, which can hide the copies. | A fix is known. |
 | K52 | Gmail's download budget starts at zero after a restart or a change of owner, and each replica has a whole one, so Google can still suspend the account. | Not examined. |
-| K53 | An OpenSearch node that has left its cluster, or a stale replica, omits the latest documents with no sign (121 of 200 in one walk). | A fix is known. |
+| K53 | An OpenSearch node that has left its cluster, or a stale replica, omits the latest documents with no sign (121 of 200 in one walk). | [A node that resumes after a pause is refused.](bugs/opensearch/resumed-node-omits-documents.md) |
 | K54 | A long keyword beside a shorter one in an array is missed if it was indexed before `ignore_above` was raised. | No fix exists, or an attempt failed. |
 | K55 | A number in Java's syntax, such as `12f`, is no possible match of a comparison that 12 fails. | Breaks no promise. |
 | K56 | An index with a read block behind an alias without a wildcard refuses the whole source. | Not examined. |

@@ -147,6 +147,11 @@ func (p *Policy) GetLatency() time.Duration {
 	return cmp.Or(p.largeLatency.GetEstimate().Median, p.forwardedLatency.GetEstimate().Median)
 }
 
+// GetReplyLatency returns the median duration of reads like call, or that of the forwarded reads if they take longer.
+func (p *Policy) GetReplyLatency(call Call) time.Duration {
+	return max(p.selectEstimator(call).GetEstimate().Median, p.forwardedLatency.GetEstimate().Median)
+}
+
 // GetDeclaredLimits returns the source's configured limits, which are the same on every node.
 func (p *Policy) GetDeclaredLimits() config.Limits { return p.limits }
 

@@ -11,32 +11,43 @@ import (
 const (
 	ownerRequestsPerSecond = 400
 	ownerBytesPerSecond    = 16 << 20
-	// loadTimeConstant is long enough that one of 200 nodes sends 20 reads in it at ownerRequestsPerSecond.
-	loadTimeConstant = 10 * time.Second
+	// ownerPoolFraction of an owner's connections may be in use on average, which leaves the others to bursts.
+	ownerPoolFraction = 0.5
+	// The time constant of a load is long enough for a node to send loadSampleCount reads at ownerRequestsPerSecond. That is 10 s
+	// with 200 nodes.
+	loadSampleCount     = 20
+	minLoadTimeConstant = time.Second
 )
+
+// estimateOwnerSeconds returns the time for which a read of expectedBytes occupies an owner that has connectionLimit connections, of
+// which it holds one for latency.
+func estimateOwnerSeconds(expectedBytes int, latency time.Duration, connectionLimit int) float64 {
+	return max(1.0/ownerRequestsPerSecond, float64(expectedBytes)/ownerBytesPerSecond, latency.Seconds()/(ownerPoolFraction*float64(connectionLimit)))
+}
 
 // forwardedLoad estimates how many owners the fleet's pages of one source need, from those of this node.
 type forwardedLoad struct {
 	mutex sync.Mutex
-	// ownerSeconds is the work of the recent reads, in seconds of one owner. It decays exponentially from updateTime.
-	ownerSeconds float64
-	updateTime   time.Time
+	// ownerCount is the work of the fleet's recent reads, in owners. It decays exponentially from updateTime.
+	ownerCount float64
+	updateTime time.Time
 }
 
-// addRead records a read of expectedBytes at now.
-func (l *forwardedLoad) addRead(expectedBytes int, now time.Time) {
+// addRead records that each of nodeCount nodes sends a read at now, which takes ownerSeconds.
+func (l *forwardedLoad) addRead(ownerSeconds float64, nodeCount int, now time.Time) {
+	timeConstant := max(minLoadTimeConstant.Seconds(), float64(loadSampleCount*nodeCount)/ownerRequestsPerSecond)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if now.After(l.updateTime) {
-		l.ownerSeconds *= math.Exp(-now.Sub(l.updateTime).Seconds() / loadTimeConstant.Seconds())
+		l.ownerCount *= math.Exp(-now.Sub(l.updateTime).Seconds() / timeConstant)
 		l.updateTime = now
 	}
-	l.ownerSeconds += max(1.0/ownerRequestsPerSecond, float64(expectedBytes)/ownerBytesPerSecond)
+	l.ownerCount += ownerSeconds * float64(nodeCount) / timeConstant
 }
 
-// countOwners returns the number of owners that the last read may choose from, if each of nodeCount nodes has the load of this one.
-func (l *forwardedLoad) countOwners(nodeCount int) int {
+// countOwners returns the number of owners that the last read may choose from.
+func (l *forwardedLoad) countOwners() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return 1 + int(min(l.ownerSeconds/loadTimeConstant.Seconds()*float64(nodeCount), standbyCount))
+	return 1 + int(min(l.ownerCount, standbyCount))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,28 +27,36 @@ const (
 )
 
 // ShouldForward implements scheduler.Router. This is the whole routing rule: a source with limits or scarce connections is read
-// through its owner. Of the other reads, those whose reply is well within TCP's initial window go directly, and larger ones through
-// the owner, whose windows are open. So does a read that takes a request for each row, and so needs a whole pool, and a small one
-// that would wait for a handshake here.
+// through its owner. Of the other reads, those whose reply fits TCP's initial window go directly, and larger ones through the owner,
+// whose windows are open. So does a read that takes a request for each row, and so needs a whole pool. While one owner suffices, it
+// also takes the reads that nearly fill that window, and those that would wait for a handshake here.
 func (s *Source) ShouldForward(call scheduler.Call) bool {
-	if !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.MinBulkBytes && !s.shouldAvoidHandshake(call) {
+	isOptional := !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.InitialWindowBytes
+	if isOptional && (call.ExpectedBytes < network.MinBulkBytes && !s.lacksConnection() || call.IsBulk()) {
 		return false
 	}
 	if !call.IsBulk() {
-		s.pageLoad.addRead(call.ExpectedBytes, time.Now())
+		s.recordPageLoad(call)
 	}
 	owners := s.listActiveOwners(call)
-	if len(owners) == 0 {
+	if len(owners) == 0 || isOptional && len(owners) > 1 {
 		return false
 	}
 	s.fleet.monitorLatency(nil)
 	return !slices.ContainsFunc(owners, (*link.Peer).IsSelf)
 }
 
-// shouldAvoidHandshake reports whether this node has no idle connection for the small read of call. It is false once the owners have
-// enough load, so that this node's pool then grows.
-func (s *Source) shouldAvoidHandshake(call scheduler.Call) bool {
-	return s.claimer != nil && !s.claimer.ClaimConnection() && !call.IsBulk() && len(s.listActiveOwners(call)) == 1
+// lacksConnection reports whether a read of this node would wait for a handshake.
+func (s *Source) lacksConnection() bool { return s.claimer != nil && !s.claimer.ClaimConnection() }
+
+// recordPageLoad adds call to the load of the source's owners. They have the settings of this node, and so its connection limit.
+func (s *Source) recordPageLoad(call scheduler.Call) {
+	connectionLimit := math.MaxInt
+	if s.connectionLimiter != nil {
+		connectionLimit = s.connectionLimiter.GetConnectionLimit()
+	}
+	ownerSeconds := estimateOwnerSeconds(call.ExpectedBytes, s.policy.GetReplyLatency(call), connectionLimit)
+	s.pageLoad.addRead(ownerSeconds, len(s.fleet.view.Load().addresses), time.Now())
 }
 
 // listActiveOwners returns the candidates at which call may start. Limits and bulk work need one queue, and so the first owner. No
@@ -57,7 +66,7 @@ func (s *Source) listActiveOwners(call scheduler.Call) []*link.Peer {
 	if !s.isExclusive() && !call.IsBulk() {
 		ownerCount += standbyCount
 		if !s.hasCostlyRows {
-			ownerCount = s.pageLoad.countOwners(len(s.fleet.view.Load().addresses))
+			ownerCount = s.pageLoad.countOwners()
 		}
 	}
 	candidates := s.getCandidates()

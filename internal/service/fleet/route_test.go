@@ -30,6 +30,35 @@ func TestSmallReplyGoesDirectlyUnlessTheSourceHasLimits(t *testing.T) {
 	}
 }
 
+// maxTestOwnerSeconds is a load that needs all owners for over ten minutes.
+const maxTestOwnerSeconds = 1e300
+
+// singleConnectionPool is a source.ConnectionLimiter.
+type singleConnectionPool struct{}
+
+func (singleConnectionPool) GetConnectionLimit() int { return 1 }
+
+func TestOwnersShareThePagesThatOnePoolCannotCarry(t *testing.T) {
+	client := startFleet(t, 5, "")[4].source
+	client.connectionLimiter = singleConnectionPool{}
+	call := scheduler.Call{ExpectedBytes: network.InitialWindowBytes}
+	_, err := scheduler.Execute(t.Context(), client.policy, call, func(context.Context) (int, error) {
+		time.Sleep(250 * time.Millisecond)
+		return 0, nil
+	})
+	require.NoError(t, err)
+	client.ShouldForward(call)
+	assert.Len(t, client.listActiveOwners(call), 1+standbyCount)
+}
+
+func TestReplyThatFitsTheInitialWindowGoesDirectlyUnderAHighLoad(t *testing.T) {
+	nodes := startFleet(t, 5, "")
+	client := nodes[4].source
+	client.pageLoad.addRead(maxTestOwnerSeconds, len(nodes), time.Now())
+	assert.False(t, client.ShouldForward(scheduler.Call{ExpectedBytes: network.InitialWindowBytes - 1}))
+	assert.True(t, client.ShouldForward(scheduler.Call{ExpectedBytes: network.InitialWindowBytes}))
+}
+
 // busyPool is a source.ConnectionClaimer without an idle connection.
 type busyPool struct{}
 
@@ -43,7 +72,7 @@ func TestSmallReplyAvoidsAHandshakeWhileTheOwnerHasLittleLoad(t *testing.T) {
 		require.NoError(t, client.fetchSmallPage())
 		return listRequestCounts(nodes)[0] > 0
 	})
-	client.source.pageLoad.addRead(1000*ownerBytesPerSecond, time.Now())
+	client.source.pageLoad.addRead(maxTestOwnerSeconds, len(nodes), time.Now())
 	expectedCounts := listRequestCounts(nodes)
 	expectedCounts[3]++
 	require.NoError(t, client.fetchSmallPage())

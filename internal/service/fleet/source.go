@@ -30,15 +30,16 @@ type Source struct {
 	hasLimits, hasScarceConnections, hasCostlyRows bool
 
 	inner source.Connector
-	// claimer is nil unless inner is one.
-	claimer        source.ConnectionClaimer
-	policy         *scheduler.Policy
-	share          *limitShare
-	positionFields []string
-	declines       declineTable
-	path           networkPath
-	pageLoad       forwardedLoad
-	nextReportTime atomic.Pointer[time.Time]
+	// claimer and connectionLimiter are nil unless inner is one.
+	connectionLimiter source.ConnectionLimiter
+	claimer           source.ConnectionClaimer
+	policy            *scheduler.Policy
+	share             *limitShare
+	positionFields    []string
+	declines          declineTable
+	path              networkPath
+	pageLoad          forwardedLoad
+	nextReportTime    atomic.Pointer[time.Time]
 
 	// usage is read-locked by each request of another node. hasServed is true after a read as the owner, until KeepWarm has seen it.
 	usage                          sync.RWMutex
@@ -62,6 +63,7 @@ func (f *Fleet) NewSource(settings *config.Source, inputs string, connector sour
 		inner:         connector, policy: sourcePolicy, positionFields: connector.Capabilities().OrderedBy.ListPositionFields(),
 	}
 	s.claimer, _ = source.As[source.ConnectionClaimer](connector)
+	s.connectionLimiter, _ = source.As[source.ConnectionLimiter](connector)
 	if holder, hasAccount := source.As[source.AccountHolder](connector); hasAccount && holder.GetAccountKey() != "" {
 		s.placementKey = holder.GetAccountKey()
 		s.hasScarceConnections = true

@@ -70,6 +70,8 @@ type Fleet struct {
 	// mutex orders the updates of view.
 	mutex    sync.Mutex
 	settings Settings
+	// readLoad is that of this node's own reads, in units of a busy node.
+	readLoad forwardedLoad
 }
 
 // view is immutable.

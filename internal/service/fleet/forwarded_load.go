@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"math"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -17,7 +18,11 @@ const (
 	// with 200 nodes.
 	loadSampleCount     = 20
 	minLoadTimeConstant = time.Second
+	// busyReadsPerSecond for each processor are about half of what a node can send. A hop adds a tenth to the processor time of a page.
+	busyReadsPerSecond = 1000
 )
+
+var busySecondsPerRead = 1 / float64(busyReadsPerSecond*runtime.GOMAXPROCS(0))
 
 // estimateOwnerSeconds returns the time for which a read of expectedBytes occupies an owner that has connectionLimit connections, of
 // which it holds one for latency.
@@ -50,4 +55,10 @@ func (l *forwardedLoad) countOwners() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return 1 + int(min(l.ownerCount, standbyCount))
+}
+
+// recordRead counts a read of any source at now, and reports whether this node sends more than busyReadsPerSecond for each processor.
+func (f *Fleet) recordRead(now time.Time) (isBusy bool) {
+	f.readLoad.addRead(busySecondsPerRead, 1, now)
+	return f.readLoad.countOwners() > 1
 }

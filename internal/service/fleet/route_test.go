@@ -59,6 +59,19 @@ func TestReplyThatFitsTheInitialWindowGoesDirectlyUnderAHighLoad(t *testing.T) {
 	assert.True(t, client.ShouldForward(scheduler.Call{ExpectedBytes: network.InitialWindowBytes}))
 }
 
+func TestBusyNodeForwardsOnlyTheRepliesThatExceedTheInitialWindow(t *testing.T) {
+	client := startFleet(t, 5, "")[4].source
+	client.claimer = busyPool{}
+	assert.True(t, client.ShouldForward(scheduler.Call{ExpectedBytes: 1}))
+	// A later time keeps the load from decaying during the test.
+	for readTime, isBusy := time.Now().Add(time.Hour), false; !isBusy; {
+		isBusy = client.fleet.recordRead(readTime)
+	}
+	assert.False(t, client.ShouldForward(scheduler.Call{ExpectedBytes: 1}))
+	assert.False(t, client.ShouldForward(scheduler.Call{ExpectedBytes: network.MinBulkBytes}))
+	assert.True(t, client.ShouldForward(scheduler.Call{ExpectedBytes: network.InitialWindowBytes}))
+}
+
 // busyPool is a source.ConnectionClaimer without an idle connection.
 type busyPool struct{}
 

@@ -1,6 +1,7 @@
 package bounds
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -38,6 +39,17 @@ func TestEncodingFitsAndOnlyWidens(t *testing.T) {
 			if decoded[index].Low > bound.Low || decoded[index].High < bound.High {
 				require.Failf(t, "narrowed", "seed %d: %v became %v", seed, bound, decoded[index])
 			}
+		}
+	}
+}
+
+func TestBoundThatStartsBeforeTheFrontierOnlyWidens(t *testing.T) {
+	for _, frontier := range []int64{-1024, 0, 1023, 1024, 1 << 40} {
+		for _, bound := range []Bound{{frontier - 1, frontier}, {frontier - 5000, frontier + 3}, {math.MinInt64, frontier + 3}} {
+			decoded, err := Decode(Encode([]Bound{bound}, frontier, 100), 1, frontier)
+			require.NoError(t, err)
+			assert.LessOrEqual(t, decoded[0].Low, bound.Low, "%v at frontier %d", bound, frontier)
+			assert.GreaterOrEqual(t, decoded[0].High, bound.High, "%v at frontier %d", bound, frontier)
 		}
 	}
 }
@@ -107,6 +119,26 @@ func FuzzDecode(f *testing.F) {
 		if decoded, err := Decode(data, len(bounds), frontier); err == nil {
 			require.Len(t, decoded, len(bounds))
 			require.LessOrEqual(t, len(Encode(decoded, frontier, 50)), 50)
+		}
+	})
+}
+
+// FuzzEncode takes two keys of 8 bytes for each bound.
+func FuzzEncode(f *testing.F) {
+	f.Add([]byte("0123456701234567012345690123456z"), int64(0x3031323334353637), uint8(40))
+	f.Fuzz(func(t *testing.T, keys []byte, frontier int64, maxBytes uint8) {
+		var bounds []Bound
+		for ; len(keys) >= 16; keys = keys[16:] {
+			first, second := int64(binary.BigEndian.Uint64(keys)), int64(binary.BigEndian.Uint64(keys[8:]))
+			bounds = append(bounds, Bound{min(first, second), max(first, second)})
+		}
+		data := Encode(bounds, frontier, int(maxBytes))
+		require.LessOrEqual(t, len(data), int(maxBytes))
+		decoded, err := Decode(data, len(bounds), frontier)
+		require.NoError(t, err)
+		for index, bound := range bounds {
+			require.LessOrEqual(t, decoded[index].Low, bound.Low)
+			require.GreaterOrEqual(t, decoded[index].High, bound.High)
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (m *boundModel) codeTree(bounds []Bound, level treeLevel, maxBytes int) {
 			written = m.codeLowerBound(written.Low)
 		default:
 			members = append(members, int32(index))
-			rootShift = max(rootShift, bits.Len64(toUnsigned(written.Low)^origin|toUnsigned(written.High)^origin))
+			rootShift = max(rootShift, bits.Len64(toUnsigned(written.Low)^origin), bits.Len64(toUnsigned(written.High)^origin))
 		}
 		if m.coder.isReading {
 			bounds[index] = written

@@ -13,7 +13,7 @@ import (
 type scanForm uint8
 
 const (
-	// formKey is the key of the frontier alone, which a start time or an earlier release has left.
+	// formKey is the key of the frontier alone, which an earlier release has left. See Token.restoreUnreadGaps.
 	formKey scanForm = iota
 	// formUnread is the first row, since none was consumed.
 	formUnread
@@ -93,5 +93,16 @@ func (form scanForm) startScan(current *merge.SourceState) {
 		current.Continuation = iterator.NewKeyStart(key, iterator.GapUnread)
 	case formGapPassed:
 		current.Continuation = iterator.NewKeyStart(key, iterator.GapPassed)
+	}
+}
+
+// restoreUnreadGaps gives iterator.GapUnread to each scanned source of t that has only a key. Format 6 stored no more for a source
+// that had delivered no row, and a start at that key would pass a row without a time whose predecessor is deleted.
+func (t *Token) restoreUnreadGaps() {
+	for index := range t.State.Sources {
+		planned, stored := &t.Plan.Sources[index], &t.State.Sources[index].Continuation
+		if planned.IsScanned && stored.Position == "" && stored.Key.HasValue() && t.directory.mayLackRanges(planned.Name) {
+			*stored = iterator.NewKeyStart(stored.Key, iterator.GapUnread)
+		}
 	}
 }

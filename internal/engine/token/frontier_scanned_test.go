@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/engine/merge"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // Release 0.7.0 wrote the sample after the first 50 rows of 620 gateway sources without null_keys.
@@ -31,7 +32,7 @@ func TestFrontierOfFormat6WithScannedSourcesOpens(t *testing.T) {
 	require.NoError(t, err)
 	var inputs []plan.Input
 	for index := range 620 {
-		inputs = append(inputs, plan.Input{Name: fmt.Sprintf("s%03d", index), Connector: describedSource{}})
+		inputs = append(inputs, plan.Input{Name: fmt.Sprintf("s%03d", index), Connector: describedSource{capabilities: source.Capabilities{NullKeys: source.NullKeysUndeclared}}})
 	}
 	directory, err := NewCatalogDirectory(inputs, stored)
 	require.NoError(t, err)
@@ -44,8 +45,8 @@ func TestFrontierOfFormat6WithScannedSourcesOpens(t *testing.T) {
 	for index, current := range opened.State.Sources {
 		require.True(t, opened.Plan.Sources[index].IsScanned)
 		require.True(t, current.Continuation.Key.HasValue(), "source %d", index)
-		if current.Continuation.Position != "" {
-			consumedRowCount += current.RowCount
+		if consumedRowCount += current.RowCount; current.RowCount == 0 { // A deletion can move a row without a time before this key.
+			require.Equal(t, iterator.NewKeyStart(current.Continuation.Key, iterator.GapUnread), current.Continuation, "source %d", index)
 		}
 	}
 	require.Equal(t, int64(50), consumedRowCount)

@@ -154,6 +154,9 @@ func DecodePayload(payload Payload, directory *Directory) (*Token, error) {
 	if decoder.Reader.Err() != nil {
 		return nil, errMalformed
 	}
+	if opened.State.HasFrontier {
+		opened.restoreUnreadGaps()
+	}
 	return opened, nil
 }
 

@@ -8,3 +8,6 @@
 - **Fix:** The 3 bits of a scanned source say that it has ended. The mark ends at the first row with a time.
 - **Cost:** None, since the plan reserves those bits.
 - **Test:** `TestFullFrontierKeepsTheEndOfEveryScannedSource`, `TestTimeOrderOverManyScannedSourcesHasEveryRow`.
+
+The same test lost 1 to 3 rows without a time from a search that 62fbb870 had begun over 620 such sources, with no sign. That release stored only a key for a source that had delivered no row,
+and a deletion moved the lost row before that key. Opening the token now gives such a key the mark of the rows before a start (`TestFrontierOfFormat6WithScannedSourcesOpens`).

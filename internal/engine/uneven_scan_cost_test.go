@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,6 +68,25 @@ func TestUnevenScanCost(t *testing.T) {
 				assert.LessOrEqual(t, roundTrips, current.maxRoundTrips)
 				assert.LessOrEqual(t, float64(costs.sumCounts().requestCount)/float64(len(costs)), current.maxRequests)
 			})
+		})
+	}
+}
+
+// TestInexactRangesOfSmallRepliesTakeAtMostTwiceTheNeededRequests has pages that need one to three replies of each source. A demand
+// for several is divided into ranges, so each row of its margin can cost a request.
+func TestInexactRangesOfSmallRepliesTakeAtMostTwiceTheNeededRequests(t *testing.T) {
+	skipLongWalks(t)
+	defaults := federation.Settings{
+		"row_count": 300_000, "max_page_size": 25, "fixed_page_size": true, "cursor_style": "base64", "field_pushdown": map[string]string{"time": "inexact"},
+	}
+	for _, sourceCount := range []int{2, 5, 8} {
+		runOnFakeClock(t, fmt.Sprint(sourceCount, " sources"), func(t *testing.T) {
+			searched := newDefaultSearch("time>=2023-01-01 time<2023-06-01", api.OrderNewest)
+			searched.PageSize = 150
+			costs := openSpec(t, &federation.Spec{SourceCount: sourceCount, Defaults: defaults}).measureWalk(t, searched, 20)[1:]
+			total := costs.sumCounts()
+			assert.LessOrEqual(t, total.requestCount, 2*total.floor.RequestCount)
+			assert.Zero(t, costs.getLateShare())
 		})
 	}
 }

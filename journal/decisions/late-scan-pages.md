@@ -20,7 +20,7 @@ Each gain is that of the change by itself, on the seeds up to 32 unless the row 
 | A stream without ranges has no spacing, so a time order read such sources in turn. | The merge measures the spacing of the last batch. | First pages of `zebra`: 13.6 to 11.7 round trips, and 8% fewer requests. | With 4 sources it cost up to 4% more requests, so it starts at 8. |
 | Such a stream spent a round trip on the cursor at the end of a reply. | A demand that goes on requests that cursor beside the reply. | `otter` in `newest`: 6.3% to 4.3% late. | None measured. Seekable sources lost by it. |
 | A scan in a long run of ties had no cursor. | It obtains one from 9 consumed ties on. | 30 sources with dates: 1.60 to 1.39 round trips. | Under 1% more requests. From 3 ties on, short runs cost 11% more. |
-| In a time order, a source with an inexact filter was asked for one reply, although nearly all of its rows match. | It is asked for all replies that its likely rows take. | 2 to 8 sources with fixed pages of 25, on the seeds from 101: 3.1% to 0.2% late, and 16% to 0% in pages of 150. | 5.8 to 6.8 requests, and 12.0 to 20.6, which is 2.4 times the plain reader's. Exact sources take 20.8. Without a margin it took 16.8, and 9% were late. |
+| In a time order, a source with an inexact filter was asked for one reply, although nearly all of its rows match. | It is asked for its expected rows and two standard deviations more. | 2 to 8 sources with fixed pages of 25, on the seeds from 101: 3.1% to 0.2% late, and 16% to 0% in pages of 150. | Pages of 150 take 15.5 requests instead of 12, which is 1.8 times the plain reader's. Exact sources take 20.8. See [below](#the-margin-of-inexact-sources). |
 | A new scan was admitted with the memory of its samples, and could not grow beside a queue. | The lease includes the rows that the demands are expected to add. | Pages/s under overload: 5 to 11 with 256 MiB, and 2 to 5 with 128 MiB. | With 512 MiB and 50 readers, 31 to 24: such leases had grown beyond the scans' share. |
 
 ## Results
@@ -55,6 +55,23 @@ These were prototypes, and none was committed.
 | Ask every source with a head for a whole page of matches, within one reply. | 1.6 points fewer late pages of `otter`, but 42 rows for each one needed on equal sources. |
 | At least 100 rows for each request after a failed forecast. | 2% fewer round trips. |
 | Let an admitted scan grow beside queued scans. | No change. |
+
+## The margin of inexact sources
+
+The first version, whose gain the table of changes gives, added 2.5 standard deviations and rounded up to whole replies. An independent test of the engine found that this broke the bound of twice the needed requests.
+A demand for several replies is divided into ranges with a margin of their own, so the rounding bought only further ranges. These are pages of 150 rows from 2 to 8 sources with opaque cursors.
+
+| Demand | Requests for each one needed | Late | Seeds |
+| --- | --- | --- | --- |
+| One reply | 1.33 | 12.1% | 1, 2 |
+| 2.5 deviations, rounded up | 2.29 | 0.5% | 1, 2 |
+| The same, with at most two replies | 2.13 | 0.5% | 1, 2 |
+| 2.5 deviations | 1.87 | 0.5% | 1, 2 |
+| **2 deviations** | 1.79 | 0.4% | 1 to 3 |
+| 1.5 deviations | 1.68 | 0.9% | 1 to 3 |
+| 1 deviation | 1.54 | 1.9% | 1 to 3 |
+
+On the seeds 101 to 103, the requests fell from 2.32 to 1.79 for each one needed, and the late pages rose from 1.7% to 2.3%.
 
 ## Readers without pauses
 

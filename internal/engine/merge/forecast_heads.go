@@ -31,8 +31,9 @@ const (
 	maxUnknownRows = 5100
 	// unknownRateMargin multiplies the first request to a filtered source, whose rate of matches is a guess.
 	unknownRateMargin = 4
-	// Up to maxPrefilteredRowsPerMatch, a source with an inexact filter is asked for all the replies that its likely rows take.
-	maxPrefilteredRowsPerMatch = 1.25
+	// Up to maxPrefilteredRowsPerMatch, a source with an inexact filter is asked for its expected rows and prefilteredMargin standard
+	// deviations more, even beyond one reply. Rounding that up to whole replies would cost further ranges.
+	maxPrefilteredRowsPerMatch, prefilteredMargin = 1.25, 2
 	// nearPageCount is the distance, in pages at the walk's pace, beyond which a head gets at most one request.
 	nearPageCount = 4
 	// Under a tight quota, one further head is asked for each likelyHeadsPerSpare that are expected within the page.
@@ -240,12 +241,12 @@ func (m *timeMerge) requestMatches(forecast headForecast) {
 		demand.MinRowCount = min(demand.MinRowCount, window)
 	case planned.IsFiltered: // Its margin would cost requests, and so would an estimate that rests on few rows.
 		expectedRows := int64((1 + spareReplyShare) * forecast.repeats * rowsPerMatch)
-		replyCount := max(min(expectedRows, state.RowCount)/planned.getReplyRows(), 1)
+		maxRowCount := max(min(expectedRows, state.RowCount)/planned.getReplyRows(), 1) * planned.getReplyRows()
 		if planned.IsPrefiltered && state.RowCount > 0 && rowsPerMatch <= maxPrefilteredRowsPerMatch {
-			likelyRows := (forecast.repeats + float64(gapMargin*math.Sqrt(forecast.repeats)) + 2) * rowsPerMatch
-			replyCount = max(replyCount, int64(math.Ceil(likelyRows/float64(planned.getReplyRows()))))
+			likelyRows := (forecast.repeats + float64(prefilteredMargin*math.Sqrt(forecast.repeats)) + 2) * rowsPerMatch
+			maxRowCount = max(maxRowCount, int64(likelyRows))
 		}
-		demand.MinRowCount = min(demand.MinRowCount, replyCount*planned.getReplyRows(), planned.countScannableRows(MaxScannedRows))
+		demand.MinRowCount = min(demand.MinRowCount, maxRowCount, planned.countScannableRows(MaxScannedRows))
 	}
 	if planned.IsFiltered && !planned.IsPrefiltered && planned.MaxLimit == 0 && state.RowCount == 0 && m.options.ReadAhead == 0 {
 		demand.MinRowCount = max(demand.MinRowCount, min(unknownRateMargin*demand.MinRowCount, window, int64(maxUnknownRows/len(m.heads))))

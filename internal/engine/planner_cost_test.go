@@ -80,9 +80,13 @@ func TestEveryWalkKeepsTheRequestBound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("reads millions of rows; scripts/test runs it without the race detector")
 	}
-	knownbug.Run(t, "is not less than or equal to", func(t *testing.T) {
-		runOnFakeClock(t, "408", func(t *testing.T) { measureBoundedWalks(t, 408, 1.5) })
-	})
+	for _, seed := range []uint64{218, 408} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			knownbug.Run(t, "is not less than or equal to", func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { measureBoundedWalks(t, seed, 1.5) })
+			})
+		})
+	}
 }
 
 // measureBoundedWalks returns the costs of the popular searches of a federation. Each may take maxWalkRatio times its bound.

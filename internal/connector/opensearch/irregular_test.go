@@ -238,3 +238,10 @@ func TestListOfNumbersBeyondTheClauseLimitIsSearched(t *testing.T) {
 	}
 	conformance.CheckSearches(t, connector, map[string]string{"value:" + strings.Join(numbers, ", "): "1 2"})
 }
+
+// The matcher accepts the word without the mark, which no expression for its fragments allows after an unterminated reference.
+func TestUnterminatedReferenceToAMarkAfterATagIsAPossibleMatch(t *testing.T) {
+	knownbug.Run(t, `Messages:\s+value:kickback`, func(t *testing.T) {
+		checkMappedSearch(t, "text", `"kick<b>&#1770back"`, "value:kickback", `{"type": "text"}`)
+	})
+}

@@ -62,6 +62,10 @@ func TestWordInsideALongTermIsFound(t *testing.T) {
 			conformance.CompareWithUnpushed(t, f.newSubject(t, keys).OpenConnector(t), queries)
 		})
 	}
+	t.Run("ReferenceBeforeAnArabicDecimalSeparator", func(t *testing.T) {
+		f.createTextIndex(t, "separator", []string{"fra&#117;&#100;\u066b", "invoice&#x73;\u066b5"})
+		conformance.CheckSearches(t, f.newSubject(t, markupKeys+"separator").OpenConnector(t), map[string]string{"fraud": "1", "invoices": "2"})
+	})
 	t.Run("NumberThatEndsWithTheFirstDigitsIsNoHit", func(t *testing.T) {
 		f.createTextIndex(t, "numbers", []string{"3.12 in 2012", "3.12\u200b3457", "123457"})
 		connector := f.newSubject(t, markupKeys+"numbers").OpenConnector(t)

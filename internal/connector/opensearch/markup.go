@@ -137,12 +137,13 @@ func listUnterminatedRegexps(predicates []*query.Predicate, keepsFormat6Hits boo
 	}
 	for chunk := range slices.Chunk(append(codes, []rune(markup.UnterminatedInvisibles)...), maxCodesPerPattern) {
 		_, numbers := listReferenceTerms(nil, chunk)
-		expressions = appendAlternative(expressions, numbers[0]+"["+letters+otherCharacters+"]", maxLength)
-		target := &hexadecimal
+		// The analyzer takes U+066B, which ends a word, for a digit, and so keeps a semicolon before it in the term.
+		target, semicolon := &hexadecimal, ";?"
 		if keepsFormat6Hits { // The number of clauses decides whether a long list is pushed.
-			target = &expressions
+			target, semicolon = &expressions, ""
 		}
-		*target = appendAlternative(*target, numbers[1]+"[g-z"+punctuation+otherCharacters+"]", maxLength)
+		expressions = appendAlternative(expressions, numbers[0]+semicolon+"["+letters+otherCharacters+"]", maxLength)
+		*target = appendAlternative(*target, numbers[1]+semicolon+"[g-z"+punctuation+otherCharacters+"]", maxLength)
 	}
 	expressions = append(expressions, hexadecimal...)
 	for index, expression := range expressions {

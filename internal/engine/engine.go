@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/catalog"
 	"github.com/fedsearch/fedsearch/internal/engine/count"
@@ -72,8 +70,6 @@ type Engine struct {
 	sourcesByName   map[string]*boundSource
 	hasValueListers bool
 	siteCount       int
-	// longestReadBudget admits maxLongestReadBytes a second.
-	longestReadBudget *rate.Limiter
 }
 
 type boundSource struct {
@@ -107,7 +103,6 @@ func (b *boundSource) lacksNullKeys() bool {
 // New returns an Engine over options.Sources, whose names are distinct.
 func New(options Options) (*Engine, error) {
 	engine := &Engine{keys: options.Keys, limiter: options.Limiter, sourcesByName: map[string]*boundSource{}}
-	engine.longestReadBudget = rate.NewLimiter(maxLongestReadBytes, maxLongestReadBytes)
 	engine.people, engine.termKeys = options.People, options.Keys.DeriveKeys(count.TermKeyPurpose, count.TermKeySize)
 	var inputs []plan.Input
 	var noticeGroups []*source.Capabilities

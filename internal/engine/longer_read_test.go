@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/iterator"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -38,10 +37,10 @@ func requireRoundTrips(t *testing.T, node *Engine, request api.SearchRequest, ex
 	return first
 }
 
-func TestNodeLearnsToServeInsertionsBeforeACursorInOneRoundTrip(t *testing.T) {
+func TestInsertionsBeforeACursorCostOneRoundTripAndNoLongRead(t *testing.T) {
 	for _, cursorType := range []source.CursorType{source.CursorOffset, source.CursorOpaque} {
 		for order, leastCount := range map[api.Order]int{api.OrderInterleave: 1, api.OrderOldest: 2} {
-			for _, insertedCount := range []int{leastCount, 4, 150} {
+			for _, insertedCount := range []int{leastCount, 4} {
 				runOnFakeClock(t, fmt.Sprintf("cursor type %d, %s, %d rows", cursorType, order, insertedCount), func(t *testing.T) {
 					shifting := newShiftingSource(cursorType)
 					allRows := shifting.rows
@@ -49,24 +48,27 @@ func TestNodeLearnsToServeInsertionsBeforeACursorInOneRoundTrip(t *testing.T) {
 					node := newTestEngine(t, []*testSource{shifting})
 					_, request := readPages(t, node, api.SearchRequest{Query: "*", Order: order, PageSize: new(10)}, 30)
 					expected := requireRoundTrips(t, node, request, 1)
-					shifting.update(func() { shifting.rows = allRows })
-					require.Equal(t, expected.Rows, requireRoundTrips(t, node, request, 2, 1).Rows)
+					shifting.update(func() { shifting.rows, shifting.rowCount = allRows, 0 })
+					require.Equal(t, expected.Rows, requireRoundTrips(t, node, request, 2, 2).Rows)
+					require.LessOrEqual(t, shifting.rowCount, 100)
 				})
 			}
 		}
 	}
 }
 
-func TestNodeLearnsToServeAVeryShortReplyInOneRoundTrip(t *testing.T) {
+func TestWidenedReadIsNotSentBesideALongerOne(t *testing.T) {
 	for _, pushdown := range []query.Pushdown{query.PushdownNone, query.PushdownExact} {
 		for _, cursorType := range []source.CursorType{source.CursorOffset, source.CursorOpaque} {
 			runOnFakeClock(t, fmt.Sprintf("cursor type %d, pushdown %d", cursorType, pushdown), func(t *testing.T) {
 				shortened := newShiftingSource(cursorType)
 				shortened.setTimePushdown(pushdown)
+				shortened.shorten = func(_, rowCount int) int { return 1 + rowCount*2/5 }
 				node := newTestEngine(t, []*testSource{shortened})
 				_, request := readPages(t, node, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(10)}, 5)
-				shortened.update(func() { shortened.shorten = func(_, rowCount int) int { return 1 + rowCount/20 } })
-				requireRoundTrips(t, node, request, 3, 1)
+				shortened.update(func() { shortened.shorten, shortened.rowCount = nil, 0 })
+				requireRoundTrips(t, node, request, 1)
+				require.LessOrEqual(t, shortened.rowCount, 160)
 			})
 		}
 	}
@@ -143,31 +145,6 @@ func TestUnorderedFixedPagesTakeOneRoundTrip(t *testing.T) {
 		for range 20 {
 			request = api.SearchRequest{PageToken: requireRoundTrips(t, node, request, 1).NextPageToken}
 		}
-	})
-}
-
-func TestNodeBoundsTheBytesOfItsEarlyLongestReads(t *testing.T) {
-	runOnFakeClock(t, "oldest", func(t *testing.T) {
-		const rowBytes, pageCount = 1000, 400
-		instant := newShiftingSource(source.CursorOffset)
-		instant.latency = func() time.Duration { return 0 }
-		for index := range instant.rows {
-			instant.rows[index].padding = rowBytes
-		}
-		node := newTestEngine(t, []*testSource{instant})
-		requirePage(t, node, api.SearchRequest{Query: "*"})
-		policy, admittedCount := fallbackPolicy{walk: &openedWalk{engine: node, sources: node.sources}, source: node.sources[0]}, 0
-		setFallbackCounts(node, maxResumeCount)
-		for range pageCount {
-			if policy.SendsEarly(iterator.CauseMissingRows, 500) {
-				admittedCount++
-			}
-		}
-		require.InDelta(t, maxLongestReadBytes/(500*rowBytes), admittedCount, 20)
-		time.Sleep(maxLongestReadDebt / 2)
-		require.False(t, policy.SendsEarly(iterator.CauseMissingRows, 500))
-		time.Sleep(maxLongestReadDebt)
-		require.True(t, policy.SendsEarly(iterator.CauseMissingRows, 500))
 	})
 }
 

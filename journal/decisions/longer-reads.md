@@ -10,13 +10,12 @@ With real processes, most late pages of the seeds 1 to 15 waited for one reply a
 ## The changes
 
 Each gain is the share of late next pages on a simulated clock, on the seeds 1 to 3, in the step that added the change. "Short" means that a fifth of the replies are short.
+All gains were measured together with a third fallback, which [lost on real links](#a-third-fallback-lost) and is removed.
 
 | Change | Gain |
 | --- | --- |
-| A third fallback repeats the first read with 48 times the missing rows, and at least 256. It follows insertions, and a reply that is too short although its limit was widened. | Insertions before offsets: 18.4% to 1.0%. `newest` over 4 short sources: 4.2% to 0.3%. |
-| That fallback also gives the row after a position without a key. | Insertions into a source without an order: 16.8% to 1.7%. |
-| A reply of at most half its limit counts as a quarter of a need, so a node learns before the first late page. The read after an empty reply is widened. | `newest` over 40 short sources: 4.5% to 1.6%, for both together. |
-| The cursors of the earlier replies move a lagging opaque cursor. | 40 short sources without ranges, with the row above: 18.2% to 7.0%. |
+| The read after an empty reply is widened. | Not measured by itself. |
+| The cursors of the earlier replies move a lagging opaque cursor. | 40 short sources without ranges, with the row above and the third fallback's learning: 18.2% to 7.0%. |
 | That cursor may lag by 24 rows once the stream has needed longer replies. | `newest` over those sources: 13.6% to 6.0%, and 2.58 to 2.06 requests for each one needed. |
 | A widened limit above half of the maximum becomes the maximum. | Pages of 150 rows from sources with pages of 200: 5.6% to 0.2%. |
 | A reply keeps the last 64 KB of the rows before its expected position. It kept the first, so the rows that a purge had shifted were requested again. | Purged offsets: 10.5% to 0.9%. |
@@ -25,50 +24,47 @@ Each gain is the share of late next pages on a simulated clock, on the seeds 1 t
 
 A source that caps its replies below their limit would waste each longer read, so the hint remembers such a cap until a reply is full.
 
-## Results
+## A third fallback lost
 
-These are the seeds from 101, which were not tuned on. A cell is 521ee719, then the result. Each node starts without a history.
+The commit "Repeat a shifted or very short first read with a greater limit" added a read of 48 times the missing rows, and at least 256. It followed insertions, and a reply that was too short although its limit was widened.
+A node sent up to 64 MiB/s of these reads early. On a simulated clock, where bytes take no time, it lowered the late pages under insertions from 16.2% to 0.9%, and those of `newest` over 4 short sources from 4.7% to 0.5%.
 
-| Simulated clock | Late | p99 over the floor | Requests for each one needed | Rows for each one needed |
+An independent test then ran real processes, on 8 cores of a busy machine. "TCP" is CUBIC through a relay that delays each packet, and the other links are emulated. A cell has the p50, p90 and p99 of a resume over its floor,
+then the requests and the KB for a page. Each is one run of 10 to 12 s, on seed 101 unless the row names another.
+
+| Workload | 521ee719 | With the third fallback | The same, never sent early | Without it |
 | --- | --- | --- | --- | --- |
-| `uneven`, 40 seeds, all orders | 0.94%, 0.81% | 1.10, 1.04 | 1.6, 1.6 | 3.6, 4.0 |
-| Insertions before offsets | 16.2%, 0.9% | 2.00, 1.08 | 1.2, 1.5 | 2.4, 10.8 |
-| The same with opaque cursors | 16.2%, 0.9% | 2.00, 1.08 | 2.1, 2.2 | 3.9, 12.7 |
-| The same with offsets and no order | 18.7%, 2.0% | 2.00, 1.60 | 1.2, 1.6 | 3.1, 11.8 |
-| Deletions before offsets | 10.3%, 0.8% | 2.00, 1.07 | 1.5, 1.5 | 11.2, 10.5 |
-| Fixed pages without an order | 32.9%, 0% | 2.00, 1.00 | 1.4, 1.3 | 7.9, 7.5 |
-| 4 short sources, `newest` with a date range | 4.7%, 0.5% | 2.00, 1.02 | 1.1, 1.6 | 7.5, 19.5 |
-| 40 short sources, the same | 7.1%, 1.5% | 1.85, 1.48 | 1.2, 1.8 | 33, 100 |
-| 40 short sources, `interleave` | 12.9%, 6.4% | 2.00, 2.00 | 1.4, 1.8 | 7.1, 23.4 |
+| TCP, `short-pages`, 300 readers who pause | 1.04, 1.95, 2.77; 8.5; 152 | 1.27, 2.15, 3.52; 11.0; 680 | 1.02, 1.89, 2.52; 8.7; 156 | 1.02, 1.84, 2.64; 8.6; 158 |
+| TCP, arrivals at 6 of 24 sources with offsets | 1.00, 1.72, 4.31; 8.8; 233 | 0.98, 1.13, 4.40; 8.9; 478 | 0.99, 1.73, 5.09; 8.7; 415 | 1.02, 1.92, 4.49; 8.9; 261 |
+| The same, seed 102 | 0.98, 2.03, 7.25; 9.0; 321 | 0.99, 1.77, 5.69; 9.7; 650 | Not run | 0.99, 2.05, 7.47; 9.1; 352 |
+| TCP, `interleave` over 60 uneven sources, seed 102 | 1.03, 1.35, 2.25; 8.1; 85 | 1.04, 1.37, 2.42; 8.1; 88 | Not run | 1.02, 1.24, 1.99; 8.1; 87 |
+| 20 Mbit/s to each of 4 short sources, 40 readers | 1.23, 1.58, 2.31; 5.0; 223 | 30, 43, 46; 5.3; 518 | 1.28, 1.87, 3.01; 5.1; 233 | 1.22, 1.67, 2.22; 5.0; 224 |
+| The same links, with arrivals before offsets | 1.06, 2.02, 2.05; 4.8; 45 | 13, 32, 42; 7.8; 854 | 9.9, 27, 38; 6.2; 479 | 1.05, 2.02, 2.05; 4.8; 45 |
+| A quota of 40 requests/s, 4 short sources | 1.04, 1.94, 2.13; 4.2; 177 | 1.04, 1.94, 2.22; 4.2; 187 | 1.04, 1.94, 2.16; 4.2; 186 | Not run |
+| The same quota, with arrivals | 1.21, 2.36, 4.15; 4.8; 52 | 1.06, 2.24, 4.32; 4.8; 237 | 1.05, 2.26, 4.26; 4.8; 235 | 1.10, 2.53, 4.38; 4.8; 51 |
 
-Real processes ran on 8 cores of a busy machine, with two nodes, for 8 s on each of the seeds 101 to 103.
+The read saturated the slow links, which then served a third to a half of the pages. A node's budget cannot prevent that, since it knows neither the link nor the other nodes. The read was too long even as a second request,
+so the commit "Remove the longest fallback read" removes it whole. `TestInsertionsBeforeACursorCostOneRoundTripAndNoLongRead` and `TestWidenedReadIsNotSentBesideALongerOne` bound the rows.
 
-| Workload | Late by a further round trip | p99 over the floor | Requests a page | KB a page |
-| --- | --- | --- | --- | --- |
-| Arrivals at 6 of 24 sources, which have offsets | 19.1 to 19.4%, 2.2 to 2.6% | 3.01 to 3.02, 2.02 to 2.09 | 8.4, 8.9 | 228, 478 |
-| `short-pages` with 300 readers who pause | 10.2 to 11.6%, 6.1% | 1.97 to 1.99, 1.56 to 1.60 | 8.0, 10.5 | 159, 692 |
-| `short-pages` with 200 readers who do not, one run | 9.6%, 10.7% | 1.94, 1.99 | 7.2, 7.3 | 167, 164 |
-
-The arrivals begin with the measurement. In an earlier run with a history, 8 of the 1,242 pages after their first three seconds were late.
-
-## What lost
+## What else lost
 
 | Attempt | Result |
 | --- | --- |
 | Send the longest fallback early at any load, as in the commit "Repeat a shifted or very short first read with a greater limit" | The readers without pauses took 785 KB a page and saturated the cores. The p99 was 1.72, but 16.5% of the pages were late instead of 9.6%. |
-| Send it up to a budget, as in "Keep the overlap nearest to a position, and bound the longest fallbacks" | 260 KB a page, for a p99 of 1.98. Now a node whose demand exceeds 64 MiB/s sends none. |
+| Send it up to a budget, as in "Keep the overlap nearest to a position, and bound the longest fallbacks" | 260 KB a page, for a p99 of 1.98. |
+| A third fallback of 8 times the missing rows, and at least 80 | On TCP with arrivals, the p99 fell to 2.88 and 3.44, for 1.2 times the bytes. But the slow links with arrivals took 8.1 requests and 308 KB a page, and those to short sources had a p99 of 4.17. |
 | A last fallback from 1.25 times the limit on, removed in "Require twice the limit of every fallback that repeats a read" | It exceeded the requests of `TestWalksKeepTheRecordedOrderAndCost` by 0.9%. |
 
 ## What stands in the way
 
+- **Insertions before a cursor** cost a second round trip, on about 16% of such pages. To avoid it, every resume of the source has to read further rows, which a slow link cannot afford.
 - **A short reply takes bytes or a round trip.** If a share p of the replies has a uniformly random part of the limit L, then a read that needs n rows is too short with a probability of p·n/L. The floor
   has L at the maximum M, so p·n·(1/L − 1/M) of the reads are late. With 20 sources in a page and p = 0.2, less than 1% needs nearly full replies of all of them. A second request does not help: its
   opaque cursor or its key comes only from the first reply.
-- **A node learns each source from one late page.** Tokens must be equal on all nodes, so what a node knows cannot go into one. This accounts for about half of the late pages in the interleave of 40 short sources:
-  with ten times the walks, an earlier step had 3.0% instead of 8.0%.
+- **A node learns each source from one late page.** Tokens must be equal on all nodes, so what a node knows cannot go into one.
 - **Deletions before an opaque cursor that hides an offset** leave 14% late. The unread rows then precede the only cursor that the token has, and no earlier one can be computed.
   Every first request therefore misses them, unless it starts at the first row. Only a cursor that lags in every walk would avoid that, at the cost of rows from every such source.
 - **An empty reply** gives the only cursor that leads past it, so it costs any reader a round trip. A lagging cursor meets it on other pages than the floor does.
-- **Opaque cursors without ranges** already take two requests for each one needed, since one of them moves the cursor. Their fallbacks bring that to 2.1 to 2.4.
+- **Opaque cursors without ranges** already take two requests for each one needed, since one of them moves the cursor. With three fallbacks that was 2.1 to 2.4.
 - **Short fixed pages** have no greater limit to ask for. Without ranges, 2 to 8% of their pages stay late.
 - **Forecasts** cause over a third of what is left in `uneven`: the end of one of two or three sources, and bursts in a time order.

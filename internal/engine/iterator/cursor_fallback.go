@@ -1,13 +1,9 @@
 package iterator
 
-import (
-	"slices"
+import "github.com/fedsearch/fedsearch/internal/source"
 
-	"github.com/fedsearch/fedsearch/internal/source"
-)
-
-// The first read of a resume can fail in ways that the token cannot foresee: deletions or insertions have shifted its
-// cursor, or its reply is short. In each case the next read, the fallback, is known in advance. A node that has often
+// The first read of a resume can fail in two ways that the token cannot foresee: deletions have shifted an offset, or its
+// reply is short. In both cases the next read, the fallback, is known in advance. A node that has often
 // needed it at a source sends it beside the first. Its reply is used only where the reader would have asked for it,
 // so no batch depends on that choice. journal/decisions/late-pages.md has the measurements.
 
@@ -18,21 +14,16 @@ type FallbackCause int
 const (
 	CauseShift FallbackCause = iota
 	CauseShortReply
-	// CauseMissingRows stands for insertions before the position, and for a reply that is too short although its limit
-	// allowed for a short reply.
-	CauseMissingRows
-	// FallbackCauseCount is their number, and stands for none.
+	// FallbackCauseCount is their number, and stands for neither.
 	FallbackCauseCount
 )
 
 // FallbackPolicy decides when a fallback read is sent.
 type FallbackPolicy interface {
-	// SendsEarly reports whether the fallback for cause, of rowCount rows, is sent beside the first read.
-	SendsEarly(cause FallbackCause, rowCount int) bool
+	// SendsEarly reports whether the fallback for cause is sent beside the first read.
+	SendsEarly(cause FallbackCause) bool
 	// RecordOutcome is called once the first reply has shown which fallback is needed.
 	RecordOutcome(cause FallbackCause)
-	// RecordNeed adds weight to the resumes that have needed the fallback for cause.
-	RecordNeed(cause FallbackCause, weight float64)
 }
 
 // fallbacks is the state of the fallback reads of a cursorReader.
@@ -42,36 +33,24 @@ type fallbacks struct {
 	isSent [FallbackCauseCount]bool
 	// isPlanned is true from the first read on, and isOpen until the policy knows its outcome.
 	isPlanned, isOpen bool
-	// longest is the read for CauseMissingRows, also once it has left reads.
-	longest *pendingRead
 	// repeatedRowCount is the length of the reply that the next read repeats with a greater limit, or zero.
 	repeatedRowCount int
 }
 
-// getFallbackPolicy returns nil if no fallback can be sent early.
-func (r *cursorReader) getFallbackPolicy() FallbackPolicy {
-	if r.contract.GetMaxParallelReads() == 1 {
-		return nil
-	}
-	return r.contract.FallbackPolicy
-}
-
 // planFallbacks prepares the fallbacks of head, if that is the first read of a resume.
 func (r *cursorReader) planFallbacks(head *pendingRead) {
-	planned, policy := &r.fallbacks, r.getFallbackPolicy()
+	planned, policy := &r.fallbacks, r.contract.FallbackPolicy
 	isFirst := !planned.isPlanned
 	planned.isPlanned = true
 	if !isFirst || !r.needed.canFallBack || r.hint.isStalled() || r.hint.next.Valid || len(r.readAhead) > 0 {
 		return
 	}
-	longer, longest := r.planLongerReads(head)
-	planned.longest = longest
-	planned.reads = [...]*pendingRead{CauseShift: r.planShiftedRead(), CauseShortReply: longer, CauseMissingRows: longest}
-	planned.isOpen = policy != nil
+	planned.reads[CauseShift], planned.reads[CauseShortReply] = r.planShiftedRead(), r.planLongerRead(head)
+	planned.isOpen = policy != nil && r.contract.GetMaxParallelReads() > 1
 	for cause, read := range planned.reads {
 		if read != nil {
 			read.IsFallback = true
-			planned.isSent[cause] = planned.isOpen && r.needed.consumedRows > 0 && policy.SendsEarly(FallbackCause(cause), read.Limit)
+			planned.isSent[cause] = planned.isOpen && r.needed.consumedRows > 0 && policy.SendsEarly(FallbackCause(cause))
 		}
 	}
 }
@@ -92,32 +71,26 @@ func (r *cursorReader) planShiftedRead() *pendingRead {
 	return read
 }
 
-// selectFallback drops all fallbacks but that for cause, which the first reply has shown. The one for CauseMissingRows
-// may follow that for CauseShortReply.
+// selectFallback drops all fallbacks but that for cause, which the first reply has shown.
 func (r *cursorReader) selectFallback(cause FallbackCause) {
 	if r.fallbacks.isOpen {
 		r.contract.FallbackPolicy.RecordOutcome(cause)
 	}
 	r.fallbacks.isOpen = false
 	for other := range FallbackCauseCount {
-		if other != cause && (cause != CauseShortReply || other != CauseMissingRows) {
+		if other != cause {
 			r.fallbacks.reads[other] = nil
 		}
 	}
 }
 
-// takeFallback returns the first fallback that starts where head does, or else head. It drops those that cannot follow.
+// takeFallback returns the fallback that starts where head does, or else head. It drops the others.
 func (r *cursorReader) takeFallback(head *pendingRead) *pendingRead {
-	reads := &r.fallbacks.reads
-	cause := slices.IndexFunc(reads[:], func(read *pendingRead) bool {
-		return read != nil && read.StartKey == head.StartKey && read.EndKey == head.EndKey && read.Cursor == head.Cursor
-	})
-	if cause >= 0 {
-		head = reads[cause]
+	for _, read := range r.fallbacks.reads {
+		if read != nil && read.StartKey == head.StartKey && read.EndKey == head.EndKey && read.Cursor == head.Cursor {
+			head = read
+		}
 	}
-	longest := reads[CauseMissingRows]
-	if clear(reads[:]); cause == int(CauseShortReply) && longest != head {
-		reads[CauseMissingRows] = longest
-	}
+	clear(r.fallbacks.reads[:])
 	return head
 }

@@ -142,7 +142,7 @@ func (r *cursorReader) planReads(needed need) []*Read {
 		r.planned = append(r.planned, &read.Read)
 	}
 	for cause, read := range r.fallbacks.reads {
-		if read != nil && r.fallbacks.isSent[cause] && !slices.Contains(r.planned, &read.Read) {
+		if read != nil && r.fallbacks.isSent[cause] {
 			r.planned = append(r.planned, &read.Read)
 		}
 	}
@@ -276,7 +276,7 @@ func (r *cursorReader) locate(read *pendingRead) (*Batch, error) {
 		return r.recoverFromContradiction(toSourceError(err))
 	}
 	switch {
-	case found.outcome == outcomeAhead && r.selectLongerRead(read, 0):
+	case found.outcome == outcomeAhead && r.selectLongerRead(read):
 		r.closeBuffer()
 		return restart()
 	case found.outcome == outcomeAhead:
@@ -382,7 +382,7 @@ func (r *cursorReader) deliverRows(read *pendingRead, found location) (*Batch, e
 	}
 	batch.IsShort = len(reply.Rows) < reply.Limit && reply.NextCursor.Valid
 	isReplyEnd := end == len(rows) && found.end == 0
-	if batch.IsLast = isReplyEnd && !reply.NextCursor.Valid; !isReplyEnd || !r.repeatShortRead(read, end-found.cut) {
+	if batch.IsLast = isReplyEnd && !reply.NextCursor.Valid; !isReplyEnd || !r.repeatShortRead(read) {
 		if r.selectFallback(FallbackCauseCount); isReplyEnd {
 			r.passReplyEnd(read, end > found.cut)
 		}

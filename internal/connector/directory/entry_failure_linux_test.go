@@ -177,3 +177,26 @@ func TestSampleReachesTheFilesBelowManyDirectories(t *testing.T) {
 		conformance.RequireFailure(t, opened, conformance.NewRequest(t, opened, "zebra"), api.SourceUnreachable, syscall.ESTALE.Error())
 	})
 }
+
+func TestSamplePassesOverEmptyDirectories(t *testing.T) {
+	// The order of a listing depends on the file system, so each subdirectory holds the file once.
+	subdirectoryNames := []string{"cur", "new", "tmp"}
+	for _, usedName := range subdirectoryNames {
+		sharePath := t.TempDir()
+		for index := range maxSampledDirectoryCount {
+			userPath := path.Join(sharePath, "user"+strconv.Itoa(index))
+			for _, name := range subdirectoryNames {
+				require.NoError(t, os.MkdirAll(path.Join(userPath, name), 0o700))
+			}
+			writeFiles(t, userPath, map[string]string{usedName + "/a.txt": "zebra", "archive": "zebra"})
+		}
+		opened := newSubject(t, sharePath, "").OpenConnector(t).(*connector)
+		opened.lstat = func(root *os.Root, name string) (fs.FileInfo, error) {
+			if path.Base(name) == "archive" {
+				return nil, &fs.PathError{Op: "lstat", Path: name, Err: syscall.ESTALE}
+			}
+			return root.Lstat(name)
+		}
+		assert.Contains(t, conformance.SearchIDs(t, opened, "zebra"), "user7/"+usedName+"/a.txt")
+	}
+}

@@ -3,7 +3,6 @@ package directory
 import (
 	"os"
 	"path"
-	"slices"
 	"syscall"
 )
 
@@ -15,6 +14,8 @@ const (
 	maxSampledEntryCount     = 64
 	maxSampledDirectoryCount = 64
 	maxSampledDepth          = 16
+	// A subtree without a file is replaced by its next sibling, until the sample has maxListingCount listings.
+	maxListingCount = maxSampledDirectoryCount * maxSampledDepth
 )
 
 // shareFailures are the errors that either one entry or a whole share can have.
@@ -31,9 +32,10 @@ func (c *connector) requireReadableFile(root *os.Root) error {
 
 // shareSample is the state of one call of requireReadableFile.
 type shareSample struct {
-	owner    *connector
-	root     *os.Root
-	failures []error
+	owner        *connector
+	root         *os.Root
+	failures     []error
+	listingCount int
 }
 
 func (s *shareSample) recordFailure(err error) {
@@ -42,17 +44,18 @@ func (s *shareSample) recordFailure(err error) {
 	}
 }
 
-// findReadableFile samples directoryPath, and up to directoryCount directories at each depth below it.
+// findReadableFile samples directoryPath, and at each depth below it up to directoryCount directories that have or contain a failure.
 func (s *shareSample) findReadableFile(directoryPath string, directoryCount, depth int) (isFound bool) {
 	names, err := sampleNames(s.root, directoryPath)
 	s.recordFailure(err)
+	s.listingCount++
 	var childPaths []string
 	for _, name := range names {
 		entryPath := path.Join(directoryPath, name)
 		info, err := s.owner.lstat(s.root, entryPath)
 		switch {
 		case err != nil:
-		case info.IsDir() && len(childPaths) < directoryCount && depth < maxSampledDepth:
+		case info.IsDir() && depth < maxSampledDepth:
 			childPaths = append(childPaths, entryPath)
 		case info.Mode().IsRegular() && info.Size() > 0:
 			if err = readFirstByte(s.root, entryPath); err == nil {
@@ -61,9 +64,20 @@ func (s *shareSample) findReadableFile(directoryPath string, directoryCount, dep
 		}
 		s.recordFailure(err)
 	}
-	return slices.ContainsFunc(childPaths, func(childPath string) bool {
-		return s.findReadableFile(childPath, directoryCount/len(childPaths), depth+1)
-	})
+	failedChildCount := 0
+	for index, childPath := range childPaths {
+		if failedChildCount == directoryCount || index >= directoryCount && s.listingCount >= maxListingCount {
+			break
+		}
+		failureCount := len(s.failures)
+		if s.findReadableFile(childPath, max(1, directoryCount/len(childPaths)), depth+1) {
+			return true
+		}
+		if len(s.failures) > failureCount {
+			failedChildCount++
+		}
+	}
+	return false
 }
 
 func sampleNames(root *os.Root, directoryPath string) ([]string, error) {

@@ -236,7 +236,8 @@ func (s *rawScreener) addContent(part *Part, content []byte, hasSingleBytes bool
 	}
 	var buffer [32]reading.Alternative
 	escapes, isSimple := s.outline.ScanText(buffer[:0], content)
-	if !isSimple || (part.deletesFlowedSpaces() || encoded.MayHaveUndeclaredEncoding(content, escapes)) && part.mayDisplayUndeclaredEncoding(content) {
+	if !isSimple || (part.deletesCharacters(content, hasSingleBytes) || encoded.MayHaveUndeclaredEncoding(content, escapes)) &&
+		part.mayDisplayUndeclaredEncoding(content) {
 		return false
 	}
 	for index := 0; hasSingleBytes && index < len(escapes); index++ {
@@ -247,6 +248,19 @@ func (s *rawScreener) addContent(part *Part, content []byte, hasSingleBytes bool
 	}
 	s.AddSource(content, escapes)
 	return true
+}
+
+// deletesCharacters reports whether renderText may delete characters of content that are neither tags nor references.
+func (p *Part) deletesCharacters(content []byte, hasSingleBytes bool) bool {
+	const softHyphen, zeroWidthSpace = '\u00ad', '\u200b'
+	switch {
+	case p.MediaType != "text/html":
+		return p.deletesFlowedSpaces()
+	case hasSingleBytes:
+		return bytes.IndexByte(content, softHyphen) >= 0
+	default:
+		return bytes.ContainsRune(content, softHyphen) || bytes.ContainsRune(content, zeroWidthSpace)
+	}
 }
 
 // mayDisplayUndeclaredEncoding reports whether content, the decoded body, has such an encoding in its text or in a link. It is also

@@ -261,6 +261,8 @@ func TestRawScreenFindsAnUndeclaredEncodingInTheDisplayedText(t *testing.T) {
 		html + "See<br>0x0010:" + strings.ReplaceAll(dump, " ", "&nbsp;"), html + "<p><b>0000</b>" + strings.ReplaceAll(dump, " ", "</span> <span class=x>"),
 		html + "&#43;AHoAZQ-bra", html + "+AHo<wbr>AZQ-bra", html + "+<b>AHoAZQ</b>-bra", html + "+AHoAZQ&#45;bra", html + "~{&lt;X?[~}",
 		html + "0000<b>10</b>" + dump, html + "x<wbr>n--zrich-kva", html + "xn-<wbr>-zrich-kva", html + "ze&#91;i&#93;bra", html + "ze<b>[i]</b>bra", html + `ze\<b>fB</b>bra`, html + `<a href="http://xn--zrich-kva.example">a</a>`,
+		html + "0000<!--[if mso]>x<![endif]-->" + dump, html + `0000<span title="a>z">` + dump, html + "0000<style>p{}</style>" + dump,
+		html + "00&shy;10" + dump, html + "x&shy;n--zrich-kva", html + "00\u00ad10" + dump, html + "+\u200bAHoAZQ-bra", html + "ze[\xadi]bra",
 		"Content-Type: text/plain; format=flowed; delsp=yes\r\n\r\n+AHo \r\nAZQ-bra",
 	} {
 		rawHeader, body, _ := strings.Cut("A: b\r\n"+message, "\r\n\r\n")

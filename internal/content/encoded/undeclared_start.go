@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/base/simd"
+	"github.com/fedsearch/fedsearch/internal/content/outline"
 )
 
 // MayHaveUndeclaredEncoding reports whether the displayed text of source, which is a plain text or HTML, may satisfy
@@ -63,8 +64,8 @@ func hasAnyByte(text []byte, byteCount int, values string) bool {
 }
 
 var (
-	punycodeStarts = newTrigrams("xX>", "nN", "-<&")
-	dumpOffsetEnds = newTrigrams(dumpDigits+">", "0", ":<& \t\r\n")
+	punycodeStarts = newTrigrams("xX>;", "nN", "-<&")
+	dumpOffsetEnds = newTrigrams(dumpDigits+">;", "0", ":<& \t\r\n")
 )
 
 const dumpDigits = "0123456789ABCDEFabcdef"
@@ -93,7 +94,7 @@ func hasTrigram(text []byte, trigrams *simd.Trigrams, accepts func(index int) bo
 	return false
 }
 
-// mayEndWithDumpOffset reports whether text ends with the digits of an offset, or with fewer digits after a tag.
+// mayEndWithDumpOffset reports whether text ends with the digits of an offset, or with fewer digits after a tag or a reference.
 func mayEndWithDumpOffset(text []byte) bool {
 	index := len(text) - 1
 	for ; index >= 0 && isDumpDigit(text[index]); index-- {
@@ -101,7 +102,7 @@ func mayEndWithDumpOffset(text []byte) bool {
 			return true
 		}
 	}
-	return index >= 0 && text[index] == '>'
+	return index >= 0 && (text[index] == '>' || text[index] == ';')
 }
 
 // mayHaveDumpBytes reports whether text starts with the digits of a full line of a hex dump, between spaces, tags and references.
@@ -113,10 +114,11 @@ func mayHaveDumpBytes(text []byte) bool {
 				return true
 			}
 		case value == '<':
-			length := bytes.IndexAny(text[index+1:], "<>")
-			if index += 1 + length; length < 0 || text[index] == '<' {
-				return length >= 0
+			length := outline.MeasurePlainTag(text[index:])
+			if length == 0 {
+				return true // Only a parser can tell where the displayed text continues.
 			}
+			index += length - 1
 		case value == '&':
 			index += max(0, bytes.IndexByte(text[index:min(len(text), index+len("&#x00a0;"))], ';'))
 		case value > ' ' && value < utf8.RuneSelf && value != ':':

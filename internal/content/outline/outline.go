@@ -76,14 +76,14 @@ func (s *Scanner) readBracket(text []byte, index int) {
 	if text[index] == '>' && index+1 == s.plainTagEnd {
 		s.beforePlainTag = 0
 	} else if text[index] == '<' && s.beforeTag != beforeTag {
-		if length := measurePlainTag(text[index:]); length > 0 {
+		if length := MeasurePlainTag(text[index:]); length > 0 {
 			s.beforeTag, s.beforePlainTag, s.plainTagEnd = beforeTag, s.beforeTag, index+length
 		}
 	}
 }
 
-// measurePlainTag returns the length of the tag at the start of text if every parser ends it there and shows what follows, or else 0.
-func measurePlainTag(text []byte) int {
+// MeasurePlainTag returns the length of the tag at the start of text if every parser ends it there and shows what follows, or else 0.
+func MeasurePlainTag(text []byte) int {
 	const maxTagBytes = 2000
 	text = text[:min(len(text), maxTagBytes)]
 	rest := bytes.TrimPrefix(text[1:], []byte("/"))

@@ -43,7 +43,7 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 	// These sources lead back from just before the position, or send too few repeated rows for the history.
-	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 2202777, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101, 8810313, 9920029} {
+	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 2202777, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101, 8810313, 9920029, 5105842} {
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 }

@@ -129,7 +129,9 @@ func (r *cursorReader) lookAheadOfJoin(
 	return ahead.run(maxJoinLookahead, canContinue, func(result lookaheadResult) (*Batch, error) {
 		rating = detector.rateJoin(ahead.firstRows, !ahead.last.NextCursor.Valid)
 		needsSearch := result == lookaheadExhausted && consumedCount <= maxJoinSearchReplies*r.getMaxLimit()
-		return then(rating != joinIsSuspect && result != lookaheadRecurred && !needsSearch)
+		// A later reply that leads back into this one breaks the run that the history would have recognized.
+		hasRecurred := result == lookaheadRecurred || ahead.replyCount > 0 && findHash(ahead.last.Rows, reply.Rows[0].Hash) >= 0
+		return then(rating != joinIsSuspect && !hasRecurred && !needsSearch)
 	})
 }
 

@@ -73,6 +73,20 @@ A demand for several replies is divided into ranges with a margin of their own, 
 
 On the seeds 101 to 103, the requests fell from 2.32 to 1.79 for each one needed, and the late pages rose from 1.7% to 2.3%.
 
+## The larger lease of new scans
+
+An independent test compared 521ee719 with the larger lease on the simulated clock, where a scan takes no CPU time. A cell is before, then after.
+
+| Node and load | New scans a second | p99 of the resumes |
+| --- | --- | --- |
+| 256 MiB, 25 readers | 4, 11 | |
+| 512 MiB, 12 readers | 18, 18 | |
+| 512 MiB, 50 readers | 34, 23 | |
+| 1 GiB, 50 readers | 65, 45 | |
+| 512 MiB, 50 readers, and 200 others who resume a query without a scan | 25, 22 | 313 ms, 285 ms |
+
+The earlier rate came from leases of 5.6 MiB that grew toward the 9.5 MiB which such a scan takes. Together they exceeded the scans' share, and delayed resumes whose median is 285 ms. So the larger lease stays.
+
 ## Readers without pauses
 
 With 640 such readers on the seed 7, the pages waited for two things. One source declares 300 requests a second and was asked for more, which caused all but 3 of 1,217 pages that were late by a queue.

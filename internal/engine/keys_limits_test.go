@@ -177,7 +177,7 @@ func checkUnreadableTimes(t *testing.T, random *rand.Rand) {
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
 	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127,
 		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92008812, 92010992, 92013081, 92019797, 92031615, 94001366, 94018377, 130000858,
-		7001828, 7730213, 7730288)
+		7001828, 7730213, 7730288, 5100798)
 }
 
 // These sources send no time at all when the walk starts, and sort by times that they leave out.

@@ -143,12 +143,11 @@ func (p *mixedProof) encodePosition() (Key, string) {
 	return key, p.encode(inner)
 }
 
+// codeSearch reads zeros for the last two fields if a token of an earlier release has omitted them, before the first tie.
 func (p *mixedProof) codeSearch(codec *bitstream.Codec) {
 	p.keyed.codeSearch(codec)
-	if p.keyed.search.tieCount > 0 {
-		p.lastPassed.code(codec, 0)
-		codec.CodeBool(&p.hasPassedUnkeyedTies)
-	}
+	p.lastPassed.code(codec, 0)
+	codec.CodeBool(&p.hasPassedUnkeyedTies)
 }
 
 func (p *mixedProof) resetSearch() {

@@ -81,12 +81,12 @@ func (r *Reply) ListFailures() []api.SourceFailure {
 
 var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// Search requests one page from a random node. When a node does not answer, it tries the next one.
+// Search requests one page from a random node. When a node does not answer, it tries the others in a random order.
 func (c *Client) Search(ctx context.Context, request *api.SearchRequest) *Reply {
-	firstNode := rand.IntN(len(c.nodeURLs))
+	nodeIndexes := rand.Perm(len(c.nodeURLs))
 	reply := &Reply{StartTime: time.Now()}
 	for ; ; reply.RetryCount++ {
-		reply.Node = c.nodeURLs[(firstNode+reply.RetryCount)%len(c.nodeURLs)]
+		reply.Node = c.nodeURLs[nodeIndexes[reply.RetryCount%len(nodeIndexes)]]
 		err := c.attemptSearch(ctx, request, reply)
 		if err == nil {
 			return reply

@@ -14,14 +14,17 @@ const (
 	hedgeWaitFraction = 0.6
 	// hedgedWaitFraction replaces waitFraction for a request that can be duplicated instead, and then loses little by opening a window.
 	hedgedWaitFraction = 0.2
+	// A link whose bodies take more than 1/maxExcessDivisor of a round trip beyond their slow start has no bandwidth for duplicates.
+	maxExcessDivisor = 8
 )
 
 // findHedger returns nil unless the request of ctx, whose reply slow describes, may get a duplicate. A server whose work takes longer than
-// the round trip may be overloaded, and gets none. The mutex is held.
+// the round trip may be overloaded, and gets none, nor does one behind a congested link. The mutex is held.
 func (p *http1Pool) findHedger(ctx context.Context, slow *windowWaiter) source.SlowStartHedger {
 	hedger, isHedger := source.GetMonitor(ctx).(source.SlowStartHedger)
 	timing := p.getTiming()
-	if !isHedger || slow.extraRoundTripCount < minHedgedRoundTripCount || timing.headerDelay > 2*timing.roundTrip || !hedger.CanHedgeSlowStart() {
+	isOverloaded := timing.headerDelay > 2*timing.roundTrip || p.replies.excessDuration > timing.roundTrip/maxExcessDivisor
+	if !isHedger || slow.extraRoundTripCount < minHedgedRoundTripCount || isOverloaded || !hedger.CanHedgeSlowStart() {
 		return nil
 	}
 	return hedger

@@ -34,32 +34,63 @@ func attachHedger(ctx context.Context, startHedge func()) context.Context {
 	return source.WithMonitor(ctx, fakeHedger{source.GetMonitor(ctx), startHedge})
 }
 
+// runHedgedArrivals returns the latencies of 2,000 requests to server at 25 a second, after 100 others, and the hedges of all.
+func runHedgedArrivals(ctx context.Context, server *modelServer) (_ []time.Duration, hedgeCount int64) {
+	var hedges sync.WaitGroup
+	var startedCount atomic.Int64
+	latencies := runArrivals(2100, 25, func(replyBytes int) time.Duration {
+		startTime := time.Now()
+		latencies := make(chan time.Duration, 2)
+		fetch := func(startHedge func()) {
+			server.fetchReply(attachHedger(ctx, startHedge), 50_000, replyBytes)
+			latencies <- time.Since(startTime)
+		}
+		fetch(func() {
+			startedCount.Add(1)
+			hedges.Go(func() { fetch(nil) })
+		})
+		return <-latencies
+	})[100:]
+	hedges.Wait()
+	return latencies, startedCount.Load()
+}
+
 func TestHedgesHideTheSlowStartOfFurtherConnections(t *testing.T) {
 	for _, hasNoWindows := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			server := newModelServer(64)
 			server.hasNoWindows = hasNoWindows
-			var hedges sync.WaitGroup
-			var hedgeCount atomic.Int64
-			latencies := runArrivals(2100, 25, func(replyBytes int) time.Duration {
-				startTime := time.Now()
-				latencies := make(chan time.Duration, 2)
-				fetch := func(startHedge func()) {
-					server.fetchReply(attachHedger(t.Context(), startHedge), 50_000, replyBytes)
-					latencies <- time.Since(startTime)
-				}
-				fetch(func() {
-					hedgeCount.Add(1)
-					hedges.Go(func() { fetch(nil) })
-				})
-				return <-latencies
-			})[100:]
-			hedges.Wait()
+			latencies, hedgeCount := runHedgedArrivals(t.Context(), server)
 			assert.Less(t, countAbove(latencies, modelRoundTrip*22/10), len(latencies)/200)
-			assert.Less(t, hedgeCount.Load(), int64(len(latencies)*15/100))
-			assert.Equal(t, hasNoWindows, hedgeCount.Load() == 0)
+			assert.Less(t, hedgeCount, int64(len(latencies)*15/100))
+			assert.Equal(t, hasNoWindows, hedgeCount == 0)
 		})
 	}
+}
+
+func TestLinkWithoutSpareBandwidthGetsFewHedges(t *testing.T) {
+	for bytesPerSecond, isSaturated := range map[int]bool{1_500_000: true, 12_500_000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			server := newModelServer(256)
+			server.bytesPerSecond = bytesPerSecond
+			latencies, hedgeCount := runHedgedArrivals(t.Context(), server)
+			assert.Equal(t, isSaturated, hedgeCount < int64(len(latencies)/100), "%d hedges at %d bytes/s", hedgeCount, bytesPerSecond)
+		})
+	}
+}
+
+func TestRequestThatIsCancelledWhileItWaitsForAWindowTakesNoConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newModelServer(4).pool
+		pool.roundTrip.add(modelRoundTrip)
+		pool.replies.slowStartDuration = modelRoundTrip
+		pool.bulkBusy = []*connection{{transfer: transfer{nextWindowBytes: 100_000, endTime: time.Now()}}}
+		ctx, cancel := context.WithTimeout(network.MarkBulkBytes(t.Context(), 50_000), time.Millisecond)
+		defer cancel()
+		_, err := pool.acquire(ctx, true)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		assert.Len(t, pool.idle, 4)
+	})
 }
 
 func TestReplyThatLosesToItsHedgeKeepsItsConnection(t *testing.T) {

@@ -84,6 +84,9 @@ func (p *http1Pool) acquire(ctx context.Context, isBulk bool) (*connection, erro
 		if c := p.acquireFast(ctx); c != nil {
 			return c, nil
 		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 	}
 	p.mutex.Lock()
 	if p.isClosed {

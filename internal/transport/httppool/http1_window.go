@@ -55,6 +55,9 @@ func (p *http1Pool) acquireFast(ctx context.Context) *connection {
 			if c := p.waitForWindow(ctx, waiter, maxWait); c != nil {
 				return c
 			}
+			if ctx.Err() != nil {
+				return nil
+			}
 			index, _ = p.selectFast(replyBytes, time.Now())
 		}
 	}
@@ -169,7 +172,7 @@ func (p *http1Pool) measureWindow(c *connection, now time.Time) {
 	}
 	expectedCount := countExtraRoundTrips(windowBytes, replyBytes)
 	if replyBytes > network.InitialWindowBytes {
-		p.replies.addDuration(expectedCount, c.bodyDuration)
+		p.replies.addDuration(expectedCount, c.bodyDuration, roundTrip)
 	}
 	c.window = sendWindow{byteCount: computeNextWindow(windowBytes, replyBytes), endTime: now}
 	switch observedCount := int((c.bodyDuration + roundTrip/2) / roundTrip); {

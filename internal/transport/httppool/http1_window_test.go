@@ -25,8 +25,11 @@ type modelServer struct {
 	// hasNoWindows makes each reply take one round trip and transferDuration.
 	hasNoWindows     bool
 	transferDuration time.Duration
+	// bytesPerSecond, unless 0, is the bandwidth that all replies share. The link is busy until linkIdleTime.
+	bytesPerSecond int
 
 	mutex                   sync.Mutex
+	linkIdleTime            time.Time
 	packetCountByConnection map[*connection]int
 	sendTimeByConnection    map[*connection]time.Time
 }
@@ -54,6 +57,10 @@ func (s *modelServer) computeBodyDuration(c *connection, replyBytes int) (bodyDu
 	window = max(window, initialCount)
 	for sentCount := window; sentCount < replyCount; sentCount = 2*sentCount + window {
 		bodyDuration += modelRoundTrip
+	}
+	if s.bytesPerSecond > 0 {
+		linkDelay := max(time.Until(s.linkIdleTime), 0) + time.Second*time.Duration(replyBytes)/time.Duration(s.bytesPerSecond)
+		s.linkIdleTime, bodyDuration = time.Now().Add(linkDelay), bodyDuration+linkDelay
 	}
 	s.packetCountByConnection[c] = max(min(window+replyCount, 2*replyCount), (window+replyCount)/2)
 	s.sendTimeByConnection[c] = time.Now().Add(bodyDuration)

@@ -54,6 +54,8 @@ type replyMeter struct {
 	// have taken slowStartCount extra round trips. The times are equal if the server keeps its windows, or if the link's bandwidth sets them.
 	fittingDuration, slowStartDuration time.Duration
 	slowStartCount                     float64
+	// excessDuration is the mean time by which a body exceeds its round trips of slow start. It rises with the queue and the losses of the link.
+	excessDuration time.Duration
 }
 
 // selectRatio takes the result of network.GetExpectedBytes.
@@ -83,7 +85,9 @@ func (m *replyMeter) addSize(expectedBytes int, replyBytes int64) {
 	}
 }
 
-func (m *replyMeter) addDuration(extraRoundTripCount int, bodyDuration time.Duration) {
+func (m *replyMeter) addDuration(extraRoundTripCount int, bodyDuration, roundTrip time.Duration) {
+	excess := min(max(bodyDuration-time.Duration(extraRoundTripCount)*roundTrip, 0), roundTrip)
+	m.excessDuration += (excess - m.excessDuration) / 32
 	if extraRoundTripCount == 0 {
 		m.fittingDuration += (bodyDuration - m.fittingDuration) / 8
 	} else {

@@ -18,15 +18,17 @@ Sources with HTTP/2 were seldom late, since their replies share a window.
 ## Decision
 
 - **One owner receives a source's large replies.** A pool can keep about as many windows open as it has requests in a round trip and 200 ms, so its misses fall quickly as its rate rises. The two standbys had each taken a third.
-  They now share a source only above 400 requests or 16 MiB a second, which each node estimates from its own reads and the size of the fleet.
+  They now share a source only above 400 requests or 16 MiB a second, or half of a pool's connections, which each node estimates from its own reads and the size of the fleet.
 - **An HTTP/1.1 pool computes the window of each connection** by the rules of Linux, and learns the bytes on the wire for each byte that the engine predicts. A reply takes the connection that has been idle longest among those that hold it.
   Of 5,408 replies that should have fitted, 6 did not. The pool used to know only whether a connection had been fast.
 - **A request waits for a busy connection** only if that should take under a third of the time that it saves. The saving is measured, so nothing waits on a link without slow start. Each busy connection used to admit a waiter for 1.5 round trips,
   which made a standing queue that no further window relieved. That is the likely reason why [a single owner had lost before](slow-start.md#sources-that-are-read-directly).
-- **A reply counts as large from 8 KiB.** One of 8 to 14 KB opens its window to twice its size, which the next one of 20 KB needs.
+- **A reply counts as large from 8 KiB.** One of 8 to 14 KB opens its window to twice its size, which the next one of 20 KB needs. It goes directly once the source needs a second owner, or the node sends 1,000 reads a second for each processor.
 - **A reply that must open a window is hedged,** if it needs three round trips or more and an open window will soon be free. The slow reply is drained, so its window opens too. This applies only to pages of sources without `limits`
-  whose reads take one request, and to at most 15% of their large replies.
-- **A small read goes through the owner if it would wait for a handshake.** A node of a large fleet keeps two or three connections to a source. Once the source needs a second owner, the node dials instead.
+  whose reads take one request, and to at most 15% of their large replies. It stops while bodies take an eighth of a round trip longer than their slow start.
+- **A small read goes through the owner if it would wait for a handshake.** A node of a large fleet keeps two or three connections to a source. Once the source needs a second owner or the node is busy, the node dials instead.
+
+The bounds on connections, a node's reads and a link's congestion came from [an independent test](../bugs/operations/one-owner-and-hedges-lower-the-peak.md), after the measurements below.
 
 No request changes, so no page or token can.
 

@@ -260,7 +260,14 @@ func (c *checker) checkRow(e *exchange, state *pageState, received deliveredRow)
 		c.rejectReply(e, promiseExactlyOnce, "%v is repeated without may_repeat", received.row)
 	case state.isBackward && received.isLate && !received.mayRepeat:
 		c.rejectReply(e, promiseExactlyOnce, "%v is late on a previous page, but lacks may_repeat", received.row)
-	case !received.mayRepeat:
+	case received.mayRepeat:
+		c.checkRepeatMark(e, state, received)
+	}
+}
+
+// checkRepeatMark requires a documented cause for the may_repeat of received.
+func (c *checker) checkRepeatMark(e *exchange, state *pageState, received deliveredRow) {
+	switch {
 	case slices.Contains(state.after.restarted, received.source.name):
 		c.addEvidence(promiseExactlyOnce, "rows with may_repeat after a restart", 1)
 	case state.isBackward && received.isLate && (received.insertTick > state.after.firstTick || state.after.hasIncompletePage):

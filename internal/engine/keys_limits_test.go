@@ -158,7 +158,9 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 
 // These sources reorder a run of more than 10 replies.
 func TestRandomMoveInAVeryLongRunIsMarked(t *testing.T) {
-	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){91004762: checkUnreadableTimes, 97001267: checkRunsOfHiddenTimes, 130000642: checkUnreadableTimes} {
+	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){
+		91004762: checkUnreadableTimes, 97001267: checkRunsOfHiddenTimes, 130000642: checkUnreadableTimes, 6200116: checkRunsOfHiddenTimes,
+	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runFailingSeed(t, "repeats without a mark", check, seed)
 		})

@@ -67,6 +67,10 @@ func TestChangesInDeferredSources(t *testing.T) {
 	runRandomCases(t, 20, checkChangesInDeferredSources, 14, 22, 337, 353, 355, 507, 575, 760, 795, 1235, 1963, 32000501, 220000612, 7710016)
 }
 
+func TestDeferredUnorderedSourceThatChangesMarksItsRepeats(t *testing.T) {
+	runFailingSeed(t, "repeats without a mark", checkChangesInDeferredSources, 6200062)
+}
+
 // The ids are too long for the token to hold that of a deferred source, which then loses its last consumed rows.
 func TestDeferredSourceWithoutItsIDIsReadAgain(t *testing.T) {
 	const sourceCount, rowCount, idBytes = 20, 150, 400

@@ -156,6 +156,7 @@ func (c *connector) KeepWarm(ctx context.Context) {
 		if m, err := c.reloadMapping(ctx); err == nil {
 			_, _ = c.loadVerifiedMapping(ctx, m)
 			c.prepareInlineCheck(ctx, m)
+			_ = c.verifyMembership(ctx)
 		}
 		if sleep.For(ctx, mappingRefreshInterval) != nil {
 			return

@@ -1,6 +1,7 @@
 package opensearch
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,6 +26,8 @@ type pausedNode struct {
 	localVersion, stateStatus, requestCount atomic.Int64
 	// afterSearch runs once, when a search has read the documents.
 	afterSearch atomic.Pointer[func()]
+	// beforeStateReply runs once, when a request for a version has arrived.
+	beforeStateReply atomic.Pointer[func()]
 }
 
 // startPausedNode returns a node that has answered a search, and has then been silent for minRemovalDelay.
@@ -36,8 +39,14 @@ func startPausedNode(t *testing.T, localVersion int64) *pausedNode {
 	node.connector.environment.Timeout = time.Minute
 	node.requireAllRows(t)
 	node.localVersion.Store(localVersion)
-	node.connector.membership.lastReplyTime = time.Now().Add(-minRemovalDelay)
+	node.recordSilence()
 	return node
+}
+
+func (n *pausedNode) recordSilence() {
+	n.connector.membership.mutex.Lock()
+	defer n.connector.membership.mutex.Unlock()
+	n.connector.membership.lastReplyTime = time.Now().Add(-minRemovalDelay)
 }
 
 func (n *pausedNode) serveRequest(writer http.ResponseWriter, request *http.Request) {
@@ -45,6 +54,9 @@ func (n *pausedNode) serveRequest(writer http.ResponseWriter, request *http.Requ
 	reply := keyMapping
 	switch version := n.localVersion.Load(); {
 	case request.URL.Path == "/_cluster/state/version":
+		if beforeStateReply := n.beforeStateReply.Swap(nil); beforeStateReply != nil {
+			(*beforeStateReply)()
+		}
 		if !request.URL.Query().Has("local") {
 			version = managerStateVersion
 		}
@@ -82,16 +94,69 @@ func TestResumedNodeIsRefusedUntilItHasRejoined(t *testing.T) {
 }
 
 func TestSearchThatEndsAfterTheNodeHasRejoinedIsRefused(t *testing.T) {
-	node := startPausedNode(t, managerStateVersion-3)
+	node := startPausedNode(t, managerStateVersion)
+	node.requireAllRows(t)
+	node.localVersion.Store(managerStateVersion - 3)
 	node.afterSearch.Store(new(func() {
+		node.recordSilence()
 		_, _ = node.connector.CountRows(t.Context(), query.Filter{}) // Only this request finds the older state.
 		node.localVersion.Store(managerStateVersion)
 	}))
 	node.requireRefusal(t)
 }
 
+func TestSearchThatEndsTheSilenceIsRefused(t *testing.T) {
+	node := startPausedNode(t, managerStateVersion)
+	node.requireAllRows(t)
+	node.localVersion.Store(managerStateVersion - 3)
+	node.afterSearch.Store(new(node.recordSilence))
+	node.requireRefusal(t)
+}
+
+func TestNodeThatRejoinsRightAfterTheFirstSearchIsRefused(t *testing.T) {
+	node := startPausedNode(t, managerStateVersion-3)
+	node.afterSearch.Store(new(func() { node.localVersion.Store(managerStateVersion) }))
+	node.requireRefusal(t)
+}
+
+func TestErrorOfAProxyDoesNotEndTheSilence(t *testing.T) {
+	node := startPausedNode(t, managerStateVersion-3)
+	node.stateStatus.Store(http.StatusGatewayTimeout)
+	require.NoError(t, node.connector.verifyMembership(t.Context()))
+	node.stateStatus.Store(http.StatusOK)
+	node.requireRefusal(t)
+}
+
+func TestRequestsShareOneMembershipCheck(t *testing.T) {
+	node := startPausedNode(t, managerStateVersion)
+	node.requestCount.Store(0)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	node.beforeStateReply.Store(new(func() { <-held.Done() }))
+	for range 10 {
+		require.Error(t, node.connector.verifyMembership(cancelled))
+	}
+	release()
+	require.NoError(t, node.connector.verifyMembership(t.Context()))
+	assert.EqualValues(t, 2, node.requestCount.Load())
+}
+
+func TestKeepWarmSparesThePagesTheMembershipCheck(t *testing.T) {
+	node := startPausedNode(t, managerStateVersion)
+	hasAsked := make(chan struct{})
+	node.beforeStateReply.Store(new(func() { close(hasAsked) }))
+	go node.connector.KeepWarm(t.Context())
+	select {
+	case <-hasAsked:
+	case <-time.After(mappingRefreshInterval):
+		t.Fatal("KeepWarm did not request the version of the cluster state")
+	}
+}
+
 func TestSilentNodeIsReadUnlessItsStateIsKnownToBeOlder(t *testing.T) {
-	for status, expectedRequestCount := range map[int64]int{http.StatusOK: 3, http.StatusForbidden: 2, http.StatusServiceUnavailable: 2} {
+	for status, expectedRequestCount := range map[int64]int{http.StatusOK: 3, http.StatusForbidden: 2, http.StatusServiceUnavailable: 3} {
 		node := startPausedNode(t, managerStateVersion)
 		node.stateStatus.Store(status)
 		assert.EqualValues(t, expectedRequestCount, node.requireAllRows(t), "status %d", status)

@@ -49,6 +49,8 @@ func (c *connector) sendRequest(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, httpsource.ClassifyTransportError(err)
 	}
-	c.membership.recordReply()
+	if isReplyOfNode(response) {
+		c.membership.recordReply()
+	}
 	return response, nil
 }

@@ -45,6 +45,7 @@ then the requests and the KB for a page. Each is one run of 10 to 12 s, on seed 
 
 The read saturated the slow links, which then served a third to a half of the pages. A node's budget cannot prevent that, since it knows neither the link nor the other nodes. The read was too long even as a second request,
 so the commit "Remove the longest fallback read" removes it whole. `TestInsertionsBeforeACursorCostOneRoundTripAndNoLongRead` and `TestWidenedReadIsNotSentBesideALongerOne` bound the rows.
+On seed 102, the removal took the p50 on the two slow workloads from 27 to 1.22, and from 18 to 1.08.
 
 ## What else lost
 
@@ -57,6 +58,8 @@ so the commit "Remove the longest fallback read" removes it whole. `TestInsertio
 
 ## What stands in the way
 
+- **Deletions before an offset still saturate a slow link,** because their fallback asks for a full reply. With 4 rows purged each second, replies of 500 rows and the links of 20 Mbit/s above, the p50 was 22 times
+  the floor, and a page took 1,103 KB. 521ee719 had 109 times and 3,089 KB. A limit that follows the observed shift has not been tried.
 - **Insertions before a cursor** cost a second round trip, on about 16% of such pages. To avoid it, every resume of the source has to read further rows, which a slow link cannot afford.
 - **A short reply takes bytes or a round trip.** If a share p of the replies has a uniformly random part of the limit L, then a read that needs n rows is too short with a probability of p·n/L. The floor
   has L at the maximum M, so p·n·(1/L − 1/M) of the reads are late. With 20 sources in a page and p = 0.2, less than 1% needs nearly full replies of all of them. A second request does not help: its

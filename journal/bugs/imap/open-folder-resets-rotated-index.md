@@ -17,3 +17,26 @@
 - **Cost:** No round trip, but a Maildir is scanned again in each. `BenchmarkPage` on a folder of 48,000 messages at 100 ms, one run of 5 pages on a busy host: `*` takes 213 ms instead of 112, one sender 273
   instead of 139, and in `oldest` 327 instead of 171, and 343 instead of 207.
 - **Tests:** `TestReadingARotatedFolderLeavesTheServerUnchanged`, `TestFolderThatReplacesAnEmptyOneIsSearched`.
+
+## The cost to a word scan
+
+A scan of a large Maildir is four times slower. Every 4,096 messages it opens the folder four times: once to search, and once on each of three connections to download.
+The search takes 3 ms, and each download 160 to 280 ms, where the whole batch took about 65 ms. The [first FETCH of a body](../../decisions/imap-folders.md#the-folder-stays-open) after EXAMINE
+scans the directory, so the cost of a batch should grow with the folder. Larger folders, mdbox and sdbox were not measured.
+
+These figures are from `BenchmarkMailScan/plain` with 76,000 messages and 4 gateway cores, on 8 reserved cores of a busy host. Each figure is one run.
+
+| Build | MB/s | Next page, s |
+| --- | --- | --- |
+| The previous release | 186 | 0.48 |
+| The parent of "Close the IMAP folder at the end of every pipeline" | 197 | 0.44 |
+| That commit | 44 | 2.20 |
+| With the later changes to scans and gateways | 42, 47 | 2.25, 1.96 |
+| The same with a `MaxLimit` of 16,384 | 84 | 0.95 |
+| The same with a `MaxLimit` of 32,768 | 89 | 0.94 |
+| With a `MaxLimit` of 4,096, and `maildir_very_dirty_syncs = yes` on the server | 95, 95 | 0.95, 0.96 |
+
+- **Keeping the folder open between the batches of a scan** was not built. A rotation between two batches would reset the index again.
+- **A larger `MaxLimit`** regains less than a third of the loss, and was not adopted. Stored gateway entries hold it as `max_limit`, so `fedsearch check` would report them as different.
+  It also applies to every other server, where a reply would take longer and reserve more of a [download budget](../../decisions/imap-download-budget.md).
+- **The server's setting** is not recommended in the manual, because Dovecot then assumes that no other program changes the Maildir.

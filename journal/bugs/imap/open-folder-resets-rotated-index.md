@@ -37,6 +37,6 @@ These figures are from `BenchmarkMailScan/plain` with 76,000 messages and 4 gate
 | With a `MaxLimit` of 4,096, and `maildir_very_dirty_syncs = yes` on the server | 95, 95 | 0.95, 0.96 |
 
 - **Keeping the folder open between the batches of a scan** was not built. A rotation between two batches would reset the index again.
-- **A larger `MaxLimit`** regains less than a third of the loss, and was not adopted. Stored gateway entries hold it as `max_limit`, so `fedsearch check` would report them as different.
+- **A larger `MaxLimit`** doubles the speed, to about half of the earlier one, and was not adopted. Stored gateway entries hold it as `max_limit`, so `fedsearch check` would report them as different.
   It also applies to every other server, where a reply would take longer and reserve more of a [download budget](../../decisions/imap-download-budget.md).
 - **The server's setting** is not recommended in the manual, because Dovecot then assumes that no other program changes the Maildir.

@@ -106,7 +106,8 @@ The sites sent 1.55 times the bytes of a clean run, so only some replies had par
 With 6 nodes at 4 pages a second each and 20 sites, 0.3% loss made 35 of 3,492 replies without parity late, and none of 2,719 with it. So the stripes work, and their start was at fault.
 One link of such a node has a late reply about twice a minute. On real TCP 56% of the replies had no parity, and 77% on emulated links, which hide the path as a proxy does.
 
-- **The links of a process pool their losses** (`sharedLossMeter`). Once two have had one within 1,000 replies, every distant link adds parity. A link drops it after 300 replies without a loss of its own.
+- **The links of a process pool their losses** (`sharedLossMeter`). Once two have had one within 1,000 replies, every distant link adds parity. A link drops it after 300 replies without a loss of its own,
+  and [takes it again](../bugs/gateway/parity-stays-on-clean-links.md) only after 10,000 replies of the process without shared losses.
   A late reply counts only if no other ended with it, which excludes a stall of the node, and if its server answers the next one promptly, which excludes a frozen replica.
 - **A queue stops parity only on a narrow link.** That is one on which 55% of the headers have waited within the last 10 minutes. Before, 20% sufficed, which a busy host can reach.
   The rule now also applies behind a proxy, to a link with 10 replies a second or more.
@@ -141,6 +142,7 @@ At 40 Mbit/s, one run under a load average above 100 had 3.37 with the narrow li
 
 - A stall of a node or its host delays headers as a queue does, and stops parity if it affects most of them. The kernel's receive timestamps would exclude some of that, and were not tried.
 - Behind a proxy, many quiet nodes can fill a link with parity until a quarter of their replies are late. A busy link with more than about 15 ms of jitter gets no parity.
+- Behind a proxy, brief freezes of replicas and nodes pass for losses, as they did before the links pooled them. After 35 freezes in 40 s, clean links had carried up to 2 times their bytes, and parity ended 15 s later.
 - A node that has just started has no parity until two of its links have had a loss, which takes some hundred replies.
 - After a lasting rise of the round trip, a link counts as slow and has no stripes, since the estimate rises by only 1 ms a second.
 - A gateway states one loss for all nodes, so a lossy path to many of them gives the others parity too. Behind a proxy it sees no loss, and each node learns for itself.

@@ -43,7 +43,7 @@ type pathState struct {
 	load    *loadMeter
 	ownLoad loadMeter
 	// sharedLoss is that of the process. It does not apply once losslessCount, the replies in stripes since the link's own last loss
-	// while it did, has reached replyCountPerLoss.
+	// while it did, has reached replyCountPerLoss. The count restarts with each episode of sharedLoss.
 	sharedLoss    *sharedLossMeter
 	losslessCount int
 	// isForced is the value of ForcesNewLinks when the link was created.
@@ -171,7 +171,7 @@ func (s *pathState) recordWholeReply(outcome wholeOutcome, filter *isolationFilt
 }
 
 func (s *pathState) countSharedReply() {
-	if s.sharedLoss.countReply(); !s.sharedLoss.isLossy() {
+	if hasEpisodeEnded := s.sharedLoss.countReply(); hasEpisodeEnded {
 		s.losslessCount = 0
 	}
 }
@@ -225,7 +225,9 @@ func (f *isolationFilter) addReply(isLate bool, socket net.Conn, now time.Time) 
 // countStripedReply is called before a reply is requested in stripes.
 func (s *pathState) countStripedReply() {
 	s.parityReplyCount = max(s.parityReplyCount-1, 0)
-	s.losslessCount++
+	if s.sharedLoss.isLossy() {
+		s.losslessCount++
+	}
 	s.countSharedReply()
 	s.spentReplacements = max(s.spentReplacements-replacementRatio, 0)
 }

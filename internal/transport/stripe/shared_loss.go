@@ -11,6 +11,8 @@ import (
 const (
 	// A loss counts for sharedLossReplyCount replies of the process. At 0.3% loss, about 15 of those are late even without stripes.
 	sharedLossReplyCount = 1000
+	// An episode of shared losses ends episodeGapReplyCount replies after they have expired. Those of a few links often expire and return.
+	episodeGapReplyCount = 10 * sharedLossReplyCount
 	// minSharedLossDelay is the least delay of a whole reply that counts for other links.
 	minSharedLossDelay = 100 * time.Millisecond
 	// Late replies that end within stallInterval of each other have waited for this process.
@@ -35,13 +37,15 @@ type lateGroup struct {
 
 var processLoss = &sharedLossMeter{}
 
-// countReply counts a reply of a link with a long round trip.
-func (m *sharedLossMeter) countReply() {
-	if m != nil {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.replyCount++
+// countReply counts a reply of a link with a long round trip, and reports whether the last episode has ended.
+func (m *sharedLossMeter) countReply() (hasEpisodeEnded bool) {
+	if m == nil {
+		return true
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.replyCount++
+	return m.replyCount >= m.endCount+episodeGapReplyCount
 }
 
 // addLateReply returns the group of a whole reply that has ended late at now.

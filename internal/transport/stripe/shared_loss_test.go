@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"math/rand/v2"
 	"net"
 	"strings"
 	"testing"
@@ -95,4 +96,39 @@ func TestNearLinkGetsNoParityFromOtherLinks(t *testing.T) {
 	links.recordPages("... L.. .L. ...")
 	links.paths[2].addRoundTrip(time.Millisecond, links.now)
 	assert.False(t, links.needsParity(2))
+}
+
+// Two lossy links of 20 have so few losses that the shared ones often expire and return.
+func TestCleanLinksDropParityBesideLinksWithIntermittentLosses(t *testing.T) {
+	const linkCount, lossyCount, repliesPerLoss, settlingPageCount, pageCount = 20, 2, 30, 1000, 5000
+	links, random, parityCount := newTestLinks(linkCount), rand.New(rand.NewPCG(1, 1)), 0
+	links.recordPages(strings.Repeat(".", linkCount))
+	for page := range pageCount {
+		for index := range links.paths {
+			path, needsParity := &links.paths[index], links.needsParity(index)
+			if needsParity {
+				path.countStripedReply()
+			} else {
+				path.countSharedReply()
+			}
+			if index < lossyCount && random.IntN(repliesPerLoss) == 0 {
+				path.recordLateStripe()
+			}
+			if index >= lossyCount && needsParity && page >= settlingPageCount {
+				parityCount++
+			}
+		}
+	}
+	assert.Zero(t, parityCount, "replies with parity, of %d on clean links", (pageCount-settlingPageCount)*(linkCount-lossyCount))
+}
+
+func TestCleanLinkGetsParityAgainInALaterEpisode(t *testing.T) {
+	links := newTestLinks(3)
+	links.recordPages("... L.. .L. ...")
+	for range replyCountPerLoss {
+		links.paths[2].countStripedReply()
+	}
+	assert.False(t, links.needsParity(2))
+	links.recordPages(strings.Repeat("... ", (sharedLossReplyCount+episodeGapReplyCount)/3) + "L.. .L. ...")
+	assert.True(t, links.needsParity(2))
 }

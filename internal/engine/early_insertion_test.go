@@ -6,14 +6,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestInsertionsOnBothSidesOfAnEarlyUnorderedPositionRefuseNoPage(t *testing.T) {
-	knownbug.Run(t, "was deleted or moved", checkInsertionsAroundEarlyPositions)
-}
-
-func checkInsertionsAroundEarlyPositions(t *testing.T) {
 	ids := newRandom(0).Perm(20)
 	for consumedCount := 2; consumedCount < 14; consumedCount++ {
 		for index := 1; index < consumedCount; index++ {

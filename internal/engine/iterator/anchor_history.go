@@ -45,6 +45,18 @@ func (h history) hasSameEnd(other history) bool {
 	return h.truncate(len(other)) == other.truncate(len(h))
 }
 
+// countInsertions returns the least number of fingerprints of other without which it has the same end as h.
+func (h history) countInsertions(other history) (insertionCount int64) {
+	for ; h != "" && other != ""; other = other[:len(other)-1] {
+		if h[len(h)-1] == other[len(other)-1] {
+			h = h[:len(h)-1]
+		} else {
+			insertionCount++
+		}
+	}
+	return insertionCount
+}
+
 // trends is a set of orders: the idOrders, timesRise and timesFall. A row that continues an order which all rows before
 // it have kept is not one of them. Tokens store these values.
 type trends uint8

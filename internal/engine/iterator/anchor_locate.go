@@ -17,7 +17,8 @@ import (
 //  4. It is missing, and the successor directly follows the predecessors, which have not moved to the head.
 //
 // If a search from the first row finds none of them, the page fails with source_changed. If it finds the unedited
-// anchor after other rows than its predecessors, the stream instead starts again with marks, once.
+// anchor after other rows than its predecessors, or wherever insertions alone can have put it, the stream instead starts
+// again with marks, once.
 
 const (
 	// minSearchExcess is the least number of rows beyond the expected index that a search from the first row reads.
@@ -398,6 +399,8 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 		maxExcess = min(maxExcess, l.rowCount)
 	}
 	switch {
+	case l.isWholeSearch && !l.marksRows && l.mayHaveOnlyInsertions():
+		return l.restartMarked(), nil
 	case !l.isLast && excess <= maxExcess:
 		l.hasRejectedAnchor = l.hasRejectedAnchor || hasAnchor
 		return l.needRows(len(l.rows)), nil
@@ -411,6 +414,19 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 		"row %d, the last one consumed, was deleted or moved, and the source has no key to find the position by",
 		l.rowCount,
 	)
+}
+
+// mayHaveOnlyInsertions reports whether the unedited anchor lies after its expected index, after the consumed rows and
+// before its successor. A search through a loop has passed one of the two. A match by chance costs only a restart, so a
+// short hash counts at any distance.
+func (l *anchorLocator) mayHaveOnlyInsertions() bool {
+	for index := int(max(l.expectedCut, 0)); index < len(l.rows) && !l.hasRejectedAnchor; index++ {
+		if l.anchor.matches(&l.rows[index]) && !l.isEdited(index) {
+			return l.history.countInsertions(newHistory(l.rows[:index+1])) <= l.getShift(index+1) &&
+				(l.successor.find(l.rows[index:]) >= 0 || !l.mayHavePassedRows(index))
+		}
+	}
+	return false
 }
 
 // restartMarked moves the position to the first row, and marks all rows from there on.

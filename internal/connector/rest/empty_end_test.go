@@ -2,6 +2,7 @@ package rest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -147,19 +148,39 @@ func TestLastReplyOfOneRowLeavesTheSourceVerified(t *testing.T) {
 	}
 }
 
-func TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies(t *testing.T) {
-	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) {
-		mock := &sortedAPI{rows: listSortedRows(0, 90, 3)}
-		visibleIDs := slices.DeleteFunc(mock.listIDs(), func(id string) bool { return strings.ContainsAny(id[len(id)-1:], "126") })
-		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
-			rows := mock.serve(writer, request).(object)["rows"].([]object)
-			return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return !slices.Contains(visibleIDs, fmt.Sprint(row["id"])) })}
-		})
-		node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, formatEmptyPageEntry("time", true)})
-		for _, order := range engineOrders {
-			for _, pageSize := range []int{5, 13, 50} {
-				newPageReader(order, pageSize).requireAllRows(t, node, visibleIDs)
-			}
-		}
+// checkHiddenRows walks 90 rows in runs of 3 ties. The API lowers each limit to maxLimit, and then drops the rows for which isHidden holds.
+func checkHiddenRows(t *testing.T, style string, maxLimit int, isHidden func(id string) bool) {
+	mock := &sortedAPI{rows: listSortedRows(0, 90, 3)}
+	visibleIDs := slices.DeleteFunc(mock.listIDs(), isHidden)
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		limit := min(readInteger(request, "limit"), maxLimit)
+		request.Form.Set("limit", fmt.Sprint(limit))
+		rows := mock.serve(writer, request).(object)["rows"].([]object)
+		return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return !slices.Contains(visibleIDs, fmt.Sprint(row["id"])) })}
 	})
+	node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, formatEmptyPageEntry(style, true)})
+	for _, order := range engineOrders {
+		for _, pageSize := range []int{5, 13, 50} {
+			newPageReader(order, pageSize).requireAllRows(t, node, visibleIDs)
+		}
+	}
+}
+
+func hideOneRowInFive(seed uint64) func(id string) bool {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return func(string) bool { return random.IntN(5) == 0 }
+}
+
+func TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies(t *testing.T) {
+	t.Parallel()
+	checkHiddenRows(t, "time", 20, func(id string) bool { return strings.ContainsAny(id[len(id)-1:], "126") })
+	for _, style := range []string{"keyset", "time"} {
+		for seed := range uint64(10) {
+			t.Run(fmt.Sprintf("%s, seed %d", style, seed), func(t *testing.T) { checkHiddenRows(t, style, 20, hideOneRowInFive(seed)) })
+		}
+	}
+}
+
+func TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies(t *testing.T) {
+	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) { checkHiddenRows(t, "time", 7, hideOneRowInFive(16)) })
 }

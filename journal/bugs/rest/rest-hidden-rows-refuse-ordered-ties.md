@@ -1,9 +1,13 @@
-# Open: rows that an API hides after its limit refuse a list with ordered ties
+# Partly open: rows that an API hides after its limit refuse a list with ordered ties
 
 - **Found by:** an independent test that compared random REST APIs with 62fbb870.
-- **How it shows:** The entry has `paging.type` `time` or `keyset`, `orders_ties_by_id` and no `paging.next`. With one row in five hidden, 13 of 100 walks were refused with `cursor_loop`,
+- **How it showed:** The entry has `paging.type` `time` or `keyset`, `orders_ties_by_id` and no `paging.next`. With one row in five hidden, 13 of 100 walks were refused with `cursor_loop`,
   all among the half that declared the order. 62fbb870 read them. No row is lost, and a new search works without `orders_ties_by_id`.
-- **Cause:** The engine proves the position of such an entry, and [advances by offsets](../../decisions/rest-positions.md). The API counts hidden rows in an offset, so the next reply repeats rows in every attempt,
-  as that of a looping source does.
+- **Cause:** The engine proves the position of such an entry, and [advances by offsets](../../decisions/rest-positions.md). The API counts hidden rows in an offset, so the next reply repeats rows in every attempt.
+  At the end of a list, that reply has no new row, like that of a looping source. Within a run of ties, the engine took each overlap for a possible move and read again.
+- **Fix:** The connector follows replies that only repeat the end of a short one, up to the empty reply, and then reads the first and the last of them again.
+  The engine accepts an overlap of the same rows in a declared order once two attempts have had equal replies.
+- **Cost:** Such a walk takes up to 7 times the requests of 62fbb870 in the worst cases seen, and can list the source as unverified. A short reply that an arrival makes overlap the next one takes one more request.
+- **Still open:** 6 of 300 such walks were refused, 5 of them with `cursor_loop`. Each API also lowered the limit or changed during the walk. The cause was not traced further.
 - **Considered:** The connector cannot correct an offset without reading the range from its start. Its own proof of ties, which 62fbb870 used, can lose a row in a long run.
-- **Test:** The expected failure `TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies`.
+- **Tests:** `TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies`, and the expected failure `TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies`.

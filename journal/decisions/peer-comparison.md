@@ -222,6 +222,10 @@ Other forms of the request were timed again for the equal and the uneven case. T
 None was adopted. A ratio of 3 needs a page of 27 to 33 ms in all, and the sources alone take 25. Only the sort by one key saves enough to matter, about a third. It leaves equal times unordered, so
 each reply would have to drop its last run of ties, and a long run would take a second round trip. The forms without `docvalue_fields` or `mode` give wrong times for custom formats and arrays.
 
+A later run of the case `condition` with 300 clients had 136 failed pages in one of three rounds, and its error was not kept. Two runs on a busy machine had none.
+With OpenSearch, the node and the links on the same 8 cores, every failure was 503 `overloaded` for a saturated CPU: up to 743 in a round, and up to 581 with 62fbb870.
+The cluster takes most of the CPU there, and the node sheds requests once it waits for a core.
+
 ## PostgreSQL
 
 The suspects for the 140 ms were JIT compilation and regular expressions, but JIT is off and the query has no condition. The cause was the check that the table is unchanged. It planned and ran the whole description of the columns,

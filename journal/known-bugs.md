@@ -7,6 +7,8 @@
 Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
 
 ### Paging
+- `TestUnorderedSourceWithAnotherOrderInEachReplyRepeatsNoRow` fails in about 1 of 1,000 runs, with cursors and pages of 50. `followsConsumedRun` takes a source that shuffles its ties for one with insertions,
+  and restarts it with `may_repeat`. A run of 8 rows in place of 6 did not help. Without that rule, an insertion and a deletion shortly before one position would be refused.
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
 
 ### Connectors

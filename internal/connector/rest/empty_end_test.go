@@ -184,3 +184,18 @@ func TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies(t *testing.T) {
 func TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies(t *testing.T) {
 	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) { checkHiddenRows(t, "time", 7, hideOneRowInFive(16)) })
 }
+
+func TestHiddenRowsInShortRepliesRefuseNoRunOfOrderedTies(t *testing.T) {
+	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) {
+		mock := &sortedAPI{rows: listSortedRows(0, 17, 25)}
+		ids := mock.listIDs()
+		visibleIDs := slices.Concat(ids[:1], ids[2:9], ids[12:])
+		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+			rows := mock.serve(writer, request).(object)["rows"].([]object)
+			return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return !slices.Contains(visibleIDs, fmt.Sprint(row["id"])) })}
+		})
+		entry := strings.Replace(formatEmptyPageEntry("time", true), "max_page_size: 20", "max_page_size: 10", 1)
+		node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, entry})
+		newPageReader(api.OrderOldest, 50).requireAllRows(t, node, visibleIDs)
+	})
+}

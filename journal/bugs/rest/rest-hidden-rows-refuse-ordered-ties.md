@@ -9,5 +9,6 @@
   The engine accepts an overlap of the same rows in a declared order once two attempts have had equal replies.
 - **Cost:** Such a walk takes up to 7 times the requests of 62fbb870 in the worst cases seen, and can list the source as unverified. A short reply that an arrival makes overlap the next one takes one more request.
 - **Still open:** 6 of 300 such walks were refused, 5 of them with `cursor_loop`. Each API also lowered the limit or changed during the walk. The cause was not traced further.
+  A later independent test had 6 refusals in 300 walks over unchanged APIs that kept the limit, all with a `max_page_size` of 10. 62fbb870 read them.
 - **Considered:** The connector cannot correct an offset without reading the range from its start. Its own proof of ties, which 62fbb870 used, can lose a row in a long run.
-- **Tests:** `TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies`, and the expected failure `TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies`.
+- **Tests:** `TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies`, and the expected failures `TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies` and `TestHiddenRowsInShortRepliesRefuseNoRunOfOrderedTies`.

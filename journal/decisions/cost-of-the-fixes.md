@@ -176,3 +176,8 @@ The same method, with 6 s of measurement and four series of workloads at a time.
 
 `three-exports` delivered 322,000 to 337,000 rows/s with 62fbb870, and 329,000 to 351,000 with 521ee719. So the fixes cost nothing measurable here, except perhaps on `thousand-sources`. Its first pages and the 1,000 source processes
 fill the 8 cores, so that row was not isolated from the machine. The costs on real servers are in the file of each bug.
+
+## After the speed work
+
+[The manual](../../docs/performance.md#one-machine) compares `3197aba1` with 62fbb870 in the same way. The CPU time of a page rose by 37% on `uneven`, and by 8 to 18% on most other direct workloads. 521ee719 had no such rise, so the speed work caused it. It was not profiled.
+The manual's figures of real servers, mail, overload and other products are of `46181ffd`, and those of Dovecot's mailboxes and overloading scans of `f29e1b46`.

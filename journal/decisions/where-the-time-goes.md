@@ -1,6 +1,6 @@
 # Where the time goes
 
-[The third table](#the-third-table) is the latest.
+[The fourth table](#the-fourth-table) is the latest.
 
 The question: with 200 nodes, 60 sources at 80 to 300 ms and 5,000 walks, how far is a cold resume from one round trip, and what fills the
 difference? One machine cannot answer it. Its emulated links have no congestion window, and 200 processes on 32 cores wait for each other.
@@ -186,7 +186,7 @@ Memory looked like the whole limit, which was a wrong guess. With 2 GiB, `645bfc
 
 ## The third table
 
-This is `4158fb43` at full size, on machines like those of the first table, in three runs of 15 s. The direct federations alternated with d9fd47e2, and [the manual](../../docs/performance.md#real-machines) has its figures.
+This is `4158fb43` at full size, on machines like those of the first table, in three runs of 15 s. The direct federations alternated with d9fd47e2, whose p99 in the interleave was 2,933, 3,457 and 5,390 ms on the uneven sources, and 408, 367 and 376 on the equal ones.
 The limit is counted as above. No page of these runs was unserved, and none had a wrong row. The hosts withheld 7 to 17% of the node machines' CPU time, and up to 66% of one machine's.
 
 | Federation and order | Limit | 50% | 90% | 99% | Last |
@@ -255,6 +255,74 @@ A relay on a TUN device now gives one machine real TCP ([slow start](slow-start.
 3. Where is the limit of the site with the costly source, now? Is any page refused at twice the main load while a third of the nodes is killed, and what breaks beyond that?
 
 The smallest fleet that answers them is that of the earlier tables, since the answers depend on the rate of each node and of each site: 76 machines with 312 cores, for about half an hour.
+
+## The fourth table
+
+The machines are like those of the first table, and the limit is counted in the same way. The sites ran `308546a1`, except when nodes were killed. That case and the direct sources ran `9ee35a93`. Each run alternated with one of 62fbb870,
+which is in parentheses. The hosts withheld 6 to 12% of the node machines' CPU time, and up to 63% of one machine's. No page of these runs was unserved or wrong.
+
+| Federation and order | Limit | 50% | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| sites, interleave | 309 | 324; 324; 320 (322; 324; 318) | 360; 360; 352 (360; 369; 332) | 409; 415; 400 (426; 438; 378) | 774; 776; 805 (773; 822; 689) |
+| sites, `newest` | 309 | 344; 341; 336 (344; 351; 330) | 385; 386; 376 (430; 430; 418) | 458; 465; 452 (502; 527; 455) | 723; 779; 831 (772; 827; 855) |
+| uneven, interleave | 309 | 315; 316; 316 (316; 319; 317) | 369; 387; 374 (447; 504; 445) | 592; 630; 621 (651; 950; 640) | 936; 1,153; 969 (947; 2,642; 956) |
+| uneven, `newest` | 309 | 327; 332; 331 (400; 397; 392) | 409; 448; 422 (622; 633; 624) | 627; 655; 639 (867; 1,185; 860) | 975; 895; 923 (972; 6,033; 930) |
+| equal, interleave | 300 | 307 (307) | 321 (317) | 368 (343) | 496 (487) |
+| equal, `newest` | 300 | 316 (312) | 341 (326) | 425 (371) | 462 (461) |
+| equal, scans from page 1 | 300 | 374 (387) | 835 (939) | 1,047 (996) | 1,177 (1,046) |
+
+62fbb870 is much faster here than in the third table, so only these pairs compare builds. The interleave's p99 at the sites did not change, and that of the uneven sources fell by 3 to 9% in the two undisturbed pairs. The gains are in `newest`,
+in the 90%, and in the cost: the sites' sources had 13.5 requests a page instead of 18.3, and the sites sent 22% fewer bytes. The uneven sources had 9.0 requests and 216 KB a page, against 9.1 and 210, and the busiest had 830 connections, against 940 to 980.
+The one pair on the equal sources was slower with the new build, which one pair cannot tell from the hosts' noise.
+
+These are the mean parts of a resume, in the run with the median p99 of the interleave. *Queue* includes handshakes.
+
+| Federation and order | Pages | Sending | Computing | Queue | Waiting | Several requests in sequence |
+| --- | --- | --- | --- | --- | --- | --- |
+| sites, interleave | fastest 90% | 11 | 6.5 | 0 | 288 | 0% |
+| | slowest 1% | 49 | 30 | 0 | 375 | 0% |
+| sites, `newest` | fastest 90% | 9.9 | 9.1 | 0 | 325 | 0% |
+| | slowest 1% | 67 | 30 | 0 | 432 | 0% |
+| uneven, interleave | fastest 90% | 7.1 | 0.8 | 1.0 | 288 | 1% |
+| | slowest 1% | 9.1 | 0.9 | 3.9 | 716 | 22% |
+| uneven, `newest` | fastest 90% | 8.3 | 1.1 | 0.9 | 335 | 6% |
+| | slowest 1% | 11 | 1.1 | 0.7 | 794 | 14% |
+
+The shares of CPU time are the mean and the busiest machine of the same runs, in percent. None waited for a disk.
+
+| Federation | Nodes: fedsearch | Network | Sites: gateways | Sources | Network |
+| --- | --- | --- | --- | --- | --- |
+| sites | 16 / 23 | 4 / 6 | 11 / 17 | 5 / 7 | 3 / 4 |
+| uneven | 10 / 17 | 10 / 19 | | 4 / 11 | 4 / 8 |
+
+### What stands in the way of the targets
+
+- **Uneven direct sources are at 1.9 to 2.1 times the floor, for a target of 2.** Two round trips to the farthest sources are just that. A fifth of the slowest 1% sent a second request, and the others waited for one reply,
+  which fits [a closed window](direct-windows.md#what-stands-in-the-way). Queues and handshakes no longer matter.
+- **The sites are at 1.30 to 1.34 in the interleave and 1.46 to 1.50 in `newest`, for a target of 1.3 on quiet hosts.** These hosts were not quiet. The slowest 1% lose 60 to 80 ms on the way to the node and in it, and about 100 ms in waiting,
+  which is less than a second round trip. The preset's latency steps of 100 ms, which the floor omits, would explain that wait. No run separated them from the hosts.
+- **At 0.3% loss the sites miss 1.3.** The p99 was 4.3 and 1.9 times the floor in two runs, against 2.1 in one of 62fbb870, for 1.7 times the bytes of a clean run. In the first, the slowest pages began in the first 4 s, and the site with the most late pages lost 69% of its CPU time to its host.
+  Its last 8 s had a p99 of 381 to 408 ms. In the second, half of the late pages waited for a site that lost 62%. Only 3% of its slowest 1% repeated a request, against 41% with 62fbb870. So these runs show neither the gain that [one machine showed](packet-loss.md#losses-that-the-links-of-a-node-share) nor a loss.
+
+### Past the main load
+
+Each case ran once.
+
+| Case | Result |
+| --- | --- |
+| sites, 1,590 pages/s, 65 nodes killed | None refused. The p99 is 517 ms, and 594 in `newest`. The worst second has 866 and 945. 62fbb870 left 5.8% unserved, and its busiest gateways took twice the CPU time. |
+| sites, 3,140 pages/s | None refused, which is twice the earlier limit. The p99 is 659 ms, and 765 in `newest`. |
+| sites, an open loop from 1,000 to 10,000 pages/s | The first refusals come at about 2,900 pages/s, and 2.6% are refused at 3,200. From 5,000 offered, 3,650 to 5,020 are served, with a p99 of 2.2 to 3.4 s. Every unserved page was refused as `overloaded`. The gateways of every site used 1.4 to 2.4 cores, so no single site stands out, and they accepted up to 1,000 connections a second. |
+| sites, 150 scans, and a replica of each site frozen | None refused. The p99 of a second is about 700 ms after the freeze, and once 1,205, 8 s later. That second was not traced. |
+| uneven, 1,580 pages/s, 65 nodes killed | None refused. The p99 is 956 ms, and 1,583 in the worst second. The slowest 1% spend 335 ms in queues and handshakes. |
+
+### Runs that were invalid
+
+- In the first pair on the sites, the first load generator read the metrics of all 200 nodes, which used up its 2 cores. Its pages had a p99 of 2.6 and 3.1 s, and those of the other 15 had 380 to 470 ms. The later runs used a load generator that reads no metrics.
+- In the first pair with killed nodes, [the load generator sent a third of all requests to one node](../bugs/tests/load-of-killed-nodes-goes-to-one-node.md). Before the kill, the new build had refused nothing.
+- The first run on the uneven sources is in the table, but lacks one of the 16 load generators, which began before a source was ready.
+
+Loss on direct sources, and an open loop over them, were not repeated.
 
 ## One machine
 

@@ -72,7 +72,7 @@ func (c *connector) isRepeatedBeyondEnd(ctx context.Context, probe *page) (bool,
 	return slices.ContainsFunc(c.listIDs(distant), func(id string) bool { return slices.Contains(ids, id) }), nil
 }
 
-// confirmShortPageEnd sets read.isLast if read is short, only an empty page can show the end, and no other row precedes that page. The engine
+// confirmShortPageEnd sets read.isLast if read is short, only an empty page can show the end, and the next page is empty. The engine
 // accepts such an end only if no row arrives during several requests, so it would follow a live list without end. A page with the length
 // of a usual limit is not tested, since an API that lowers every limit would send each page twice.
 func (c *connector) confirmShortPageEnd(ctx context.Context, read *page) error {
@@ -80,49 +80,16 @@ func (c *connector) confirmShortPageEnd(ctx context.Context, read *page) error {
 	if c.Paging.End != endEmptyPage || read.isFull || read.isLast || read.hasEndFlag || isUsualLimit || c.Response.MaxResults.isReached(read.endOffset) {
 		return nil
 	}
-	for last := read; ; {
-		sent, err := c.buildFollowingCall(last)
-		if err != nil {
-			return err
-		}
-		following, err := c.readPastHiddenRows(ctx, sent)
-		switch {
-		case err != nil:
-			return ignoreRejection(err)
-		case following.isLast && len(following.items) == 0 && last == read:
-			read.isLast, err = c.excludesShift(ctx, read)
-			return err
-		case following.isLast && len(following.items) == 0:
-			read.isLast, err = c.haveSameRows(ctx, last, read)
-			return err
-		case !c.repeatsLastRows(following, read):
-			return nil
-		case last == read: // Arrivals repeat rows too, and could do so in every request.
-			if isUnchanged, err := c.haveSameRows(ctx, read); !isUnchanged {
-				return err
-			}
-		}
-		last = following
+	sent, err := c.buildFollowingCall(read)
+	if err != nil {
+		return err
 	}
-}
-
-// repeatsLastRows reports whether later has only the last rows of read, within the limit of read. An API that has hidden rows from
-// read counts them in its offsets.
-func (c *connector) repeatsLastRows(later, read *page) bool {
-	ids := c.listIDs(read)
-	return len(later.items) > 0 && later.endOffset <= read.sent.offset+int64(read.sent.limit) &&
-		slices.Equal(c.listIDs(later), ids[max(len(ids)-len(later.items), 0):])
-}
-
-// haveSameRows reports whether a second request for each of pages gives the same rows.
-func (c *connector) haveSameRows(ctx context.Context, pages ...*page) (bool, error) {
-	for _, expected := range pages {
-		actual, err := c.readPage(ctx, expected.sent)
-		if err != nil || !slices.Equal(c.listIDs(actual), c.listIDs(expected)) {
-			return false, err
-		}
+	following, err := c.readPastHiddenRows(ctx, sent)
+	if err != nil || !following.isLast || len(following.items) > 0 {
+		return ignoreRejection(err)
 	}
-	return true, nil
+	read.isLast, err = c.excludesShift(ctx, read)
+	return err
 }
 
 // excludesShift reports whether the page after read, which was empty, cannot have been emptied by a deletion that moved a row into the

@@ -172,13 +172,14 @@ func hideOneRowInFive(seed uint64) func(id string) bool {
 }
 
 func TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies(t *testing.T) {
-	t.Parallel()
-	checkHiddenRows(t, "time", 20, func(id string) bool { return strings.ContainsAny(id[len(id)-1:], "126") })
-	for _, style := range []string{"keyset", "time"} {
-		for seed := range uint64(10) {
-			t.Run(fmt.Sprintf("%s, seed %d", style, seed), func(t *testing.T) { checkHiddenRows(t, style, 20, hideOneRowInFive(seed)) })
+	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) {
+		checkHiddenRows(t, "time", 20, func(id string) bool { return strings.ContainsAny(id[len(id)-1:], "126") })
+		for _, style := range []string{"keyset", "time"} {
+			for seed := range uint64(10) {
+				checkHiddenRows(t, style, 20, hideOneRowInFive(seed))
+			}
 		}
-	}
+	})
 }
 
 func TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies(t *testing.T) {

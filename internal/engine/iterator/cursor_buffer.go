@@ -153,9 +153,7 @@ func (r *cursorReader) joinReply(read *pendingRead, rowCount int) (*Batch, error
 	buffer, hint := &r.buffer, &r.hint
 	added := bufferCursor{cursor: read.Cursor, offset: rowCount, index: r.contract.getRowIndex(read.Cursor), read: read}
 	if rowCount < len(buffer.rows) {
-		if !r.isStableOverlap(buffer.rows[rowCount:], read.reply.Rows) {
-			buffer.overlapEnd = rowCount
-		}
+		buffer.overlapEnd = rowCount
 		buffer.cursors = slices.DeleteFunc(
 			slices.Clone(buffer.cursors),
 			func(kept bufferCursor) bool { return kept.offset >= rowCount },
@@ -171,13 +169,6 @@ func (r *cursorReader) joinReply(read *pendingRead, rowCount int) (*Batch, error
 		buffer.rows = slices.Concat(buffer.rows, read.reply.Rows)
 	}
 	return r.locate(read)
-}
-
-// isStableOverlap reports whether later starts with all of replaced, in an order that the proof can check, and the last
-// attempts have had equal replies. An offset then counts rows that the source hides, and no row has moved.
-func (r *cursorReader) isStableOverlap(replaced, later []ScannedRow) bool {
-	return r.attempts.equalRetryCount > 0 && r.proof.canCompareRows() && r.proof.hasStableOrder() &&
-		slices.EqualFunc(replaced, later[:min(len(replaced), len(later))], hasSameKeyAndID)
 }
 
 // passReply goes on after the reply of read, which ends the buffer before the position. It returns no batch unless the

@@ -207,3 +207,7 @@ reading alone. Paths in brackets are relative to `docs/`, apart from the brief, 
 - P55 is stated as about 70 to 120 sources everywhere. The limits did not fall.
 - P151 is weaker: a stored search of the content of files can gain or lose rows with a new extraction, and its pages say so.
 - The changelog of 0.8.0 lists what a program or an operator can notice.
+- The other conflicts were between a summary and the page that has the details. The summary now has the condition, and no behaviour changed:
+  P18 (the memory for a file), P29 (a server that omits rows from every reply), P50 and P107 (the codes of a refused HTTP login and of a used-up download budget), P59 (credentials that see other rows, full and earlier tokens),
+  P61 (OCR and the memory for a file), P81 (encodings without a second reading), P127 (hits that a source never returns), P150 (unsafe settings that are now refused) and P157 (OCR programs).
+  No reply of a source shows the omissions of P29 and P127, and no client can tell which rows two credentials see without reading both, so these promises could not be kept as they were worded.

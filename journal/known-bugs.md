@@ -38,7 +38,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 ### Limits and access
 - The rate of new scans on one node is 22 pages/s, where d9fd47e2 had 32 ([the collapse](bugs/operations/burst-of-new-scans-collapses-a-node.md)).
 - The larger lease of new scans lowered their simulated rate at 512 MiB from 34 to 23 pages/s. One disturbed run of `BenchmarkOverload` then had a peak of 16 scans a second, against 21 to 24 with 62fbb870.
-- A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870. Not profiled.
+- A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870, mostly for the hop through a source's owner.
 - A word scan of a large Maildir [has a third of its earlier speed](bugs/imap/open-folder-resets-rotated-index.md).
 - Rows that are purged before an offset make each resume read a full reply, which [saturates a slow link](decisions/longer-reads.md).
 - Through gateways, overload still means a p99 of 2 to 3.5 s and up to 1,000 new connections a second at a site. One second had a p99 of 1.2 s, 8 s after replicas had frozen ([the fourth table](decisions/where-the-time-goes.md#past-the-main-load)).

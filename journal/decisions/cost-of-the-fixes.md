@@ -179,5 +179,7 @@ fill the 8 cores, so that row was not isolated from the machine. The costs on re
 
 ## After the speed work
 
-[The manual](../../docs/performance.md#one-machine) compares `3197aba1` with 62fbb870 in the same way. The CPU time of a page rose by 37% on `uneven`, and by 8 to 18% on most other direct workloads. 521ee719 had no such rise, so the speed work caused it. It was not profiled.
+[The manual](../../docs/performance.md#one-machine) compares `3197aba1` with 62fbb870 in the same way. The CPU time of a page rose by 37% on `uneven`, and by 8 to 18% on most other direct workloads. 521ee719 had no such rise, so the speed work caused it.
+In one pair of profiles of `uneven` with seed 902, the two nodes took 7.3 s of CPU time with 521ee719 and 8.9 s with 24963ed7. The links between them account for 1.1 s of that difference, since
+[one owner receives a source's large replies](direct-windows.md#decision). That is what the shorter p99 on real TCP costs, so it stays.
 The manual's figures of real servers, mail, overload and other products are of `46181ffd`, and those of Dovecot's mailboxes and overloading scans of `f29e1b46`.

@@ -42,7 +42,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - A word scan of a large Maildir [has a third of its earlier speed](bugs/imap/open-folder-resets-rotated-index.md).
 - Rows that are purged before an offset make each resume read a full reply, which [saturates a slow link](decisions/longer-reads.md).
 - Through gateways, overload still means a p99 of 2 to 3.5 s and up to 1,000 new connections a second at a site. One second had a p99 of 1.2 s, 8 s after replicas had frozen ([the fourth table](decisions/where-the-time-goes.md#past-the-main-load)).
-- The first shard of `fedsearch workload run` reads the metrics of every node. With 200 nodes and 1,000 sources, that delays its own pages by seconds.
 - Sources whose searched fields differ each bind the query, with no lease. A queued page counts 40 KiB however many sources it has.
 - Long OCR runs and long matching no longer name the source, but those searches were not seen to finish.
 - A reload, like a restart, can leave more database connections than `max_concurrency`.

@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -155,11 +157,19 @@ func scrapeUsage(ctx context.Context, engineURL string) (processUsage, error) {
 		return processUsage{}, err
 	}
 	defer response.Body.Close()
+	// Parsing the series of every source on every node would take the CPU time that the shard's own pages need.
+	var processLines bytes.Buffer
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		if line := lines.Bytes(); bytes.HasPrefix(bytes.TrimPrefix(line, []byte("# TYPE ")), []byte("process_")) {
+			fmt.Fprintf(&processLines, "%s\n", line)
+		}
+	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	families, err := parser.TextToMetricFamilies(&processLines)
 	cpu, resident := families["process_cpu_seconds_total"].GetMetric(), families["process_resident_memory_bytes"].GetMetric()
 	if len(cpu) == 0 || len(resident) == 0 {
-		return processUsage{}, cmp.Or(err, fmt.Errorf("%s lacks the process metrics", request.URL))
+		return processUsage{}, cmp.Or(lines.Err(), err, fmt.Errorf("%s lacks the process metrics", request.URL))
 	}
 	return processUsage{cpuSeconds: cpu[0].GetCounter().GetValue(), residentBytes: int64(resident[0].GetGauge().GetValue())}, nil
 }

@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
@@ -21,29 +18,13 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
-	"github.com/fedsearch/fedsearch/internal/query"
-	"github.com/fedsearch/fedsearch/internal/query/match"
-	"github.com/fedsearch/fedsearch/internal/record"
-	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/paritycorpus"
 	"github.com/fedsearch/fedsearch/internal/testutil/s3mock"
 )
 
-// The tests of parity and of settings share these sources. Most of their values match only by the lenient rules, or only as markup.
+// The tests of parity and of settings share these sources.
 
-const corpusRowCount = 90
-
-var (
-	corpusAddresses = []string{"dana@north.example", "Dana Weiss <dana@north.example>", "lee@south.example", `"Lee, Kim" <lee@south.example>`}
-	corpusTexts     = []string{
-		"the kickback", "the kick\u00adback", "a wire transfer", "<p>a <b>wire</b> transfer</p>", "合同\n编号 of Dana Weiss", "Zürich &amp; Bern", "nothing",
-	}
-	// corpusSchema has the rules of the native protocol.
-	corpusSchema = query.Schema{
-		{Name: "amount", Type: query.Number}, {Name: "from", Type: query.Keyword, Pushdown: query.PushdownExact},
-		{Name: "owner", Type: query.Keyword, Pushdown: query.PushdownExact}, {Name: "subject", Type: query.Text, Pushdown: query.PushdownExact},
-		{Name: "text", Type: query.Text, Pushdown: query.PushdownExact}, {Name: "time", Type: query.Time},
-	}
-)
+const corpusRowCount = paritycorpus.RowCount
 
 // entrySettings maps the path of a setting, such as fields.text.pushdown, to its value. A nil value stands for its absence.
 type entrySettings map[string]any
@@ -77,67 +58,9 @@ func (s entrySettings) formatYAML(t testing.TB) string {
 	return string(encoded)
 }
 
-// buildCorpusRows returns rows that ascend by id, by time and by amount.
-func buildCorpusRows(t testing.TB) []record.Record {
-	random, rows := rand.New(rand.NewPCG(1, 2)), make([]record.Record, corpusRowCount)
-	pick := func(values []string) string { return values[random.IntN(len(values))] }
-	for index := range rows {
-		encoded, err := json.Marshal(map[string]any{
-			"id": strconv.Itoa(index + 1), "time": time.Date(2024, time.January, 1+index/2*2, 0, 0, 0, 0, time.UTC), "amount": index,
-			"from": pick(corpusAddresses), "owner": pick(corpusAddresses), "subject": pick(corpusTexts), "text": pick(corpusTexts),
-		})
-		require.NoError(t, err)
-		_, err = rows[index].Parse(encoded)
-		require.NoError(t, err)
-	}
-	return rows
-}
-
 // serveCorpus returns the entry of a native source that can apply any filter, and serve any type of cursor.
 func serveCorpus(t testing.TB) entrySettings {
-	rows := buildCorpusRows(t)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var asked struct {
-			Filter        json.RawMessage
-			Order         source.Order
-			Cursor        string
-			Limit         int
-			IDs           []string
-			HasRowCursors bool `json:"row_cursors"`
-		}
-		_ = json.NewDecoder(request.Body).Decode(&asked)
-		filter, err := query.DecodeFilter(asked.Filter, corpusSchema)
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-			return
-		}
-		matcher, selected := match.Compile(filter), []json.RawMessage{}
-		for index := range rows {
-			if matcher.Match(&rows[index]) && (asked.IDs == nil || slices.Contains(asked.IDs, string(rows[index].ID))) {
-				selected = append(selected, rows[index].JSON)
-			}
-		}
-		if asked.Order == source.OrderNewest {
-			slices.Reverse(selected)
-		}
-		start, _ := strconv.Atoi(asked.Cursor)
-		start = min(start, len(selected))
-		end := min(start+asked.Limit, len(selected))
-		reply := map[string]any{"rows": selected[start:end], "next_cursor": nil}
-		if end < len(selected) {
-			reply["next_cursor"] = strconv.Itoa(end)
-		}
-		if cursors := []string{}; asked.HasRowCursors {
-			for index := start; index < end; index++ {
-				cursors = append(cursors, strconv.Itoa(index+1))
-			}
-			reply["cursors"] = cursors
-		}
-		if strings.HasSuffix(request.URL.Path, "/count") {
-			reply = map[string]any{"count": len(selected), "exact": true}
-		}
-		_ = json.NewEncoder(writer).Encode(reply)
-	}))
+	server := httptest.NewServer(paritycorpus.NewHandler(t))
 	t.Cleanup(server.Close)
 	return entrySettings{
 		"name": "mail", "type": "native", "url": server.URL, "sortable": true, "max_page_size": 20, "ordered_by": "id", "count": true,
@@ -147,17 +70,10 @@ func serveCorpus(t testing.TB) entrySettings {
 	}
 }
 
-// serveCorpusFiles returns the entry of a bucket whose mails were written in January 2024, and uploaded later. Every tenth is unreadable.
+// serveCorpusFiles returns the entry of a bucket with the files of the corpus.
 func serveCorpusFiles(t *testing.T) entrySettings {
 	bucket := s3mock.Start(t)
-	for index := range 30 {
-		key, content := fmt.Sprintf("mail/%02d.eml", index), fmt.Sprintf("From: %s\r\nDate: %d Jan 2024 10:00:00 +0000\r\n\r\n%s\r\n%s",
-			corpusAddresses[index%len(corpusAddresses)], index+1, corpusTexts[index%len(corpusTexts)], strings.Repeat("lorem ipsum\r\n", 10*index))
-		if index%10 == 9 {
-			key, content = key+".pdf", "%PDF-1.7\n"
-		}
-		bucket.Put(key, []byte(content))
-	}
+	paritycorpus.PutFiles(bucket)
 	return entrySettings{"name": "files", "type": "s3", "url": bucket.URL, "max_page_size": 20, "constants.site": "paris", "aliases.body": "text"}
 }
 

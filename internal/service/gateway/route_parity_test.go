@@ -16,40 +16,8 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/testutil/paritycorpus"
 )
-
-var (
-	commonTerms = []string{
-		"kickback", `"wire transfer"`, "kick*", "*back", "~zurich", "合同编号", "wire W/2 transfer", `regex("k.ck")`, "body:kickback",
-		"site:paris", "site:lyon", "sample:50%", "source:a", "time>=2024-01-20", "time:2024-01-11", "id:1*", "team:legal", "content:wire",
-	}
-	mailTerms = slices.Concat(commonTerms, []string{
-		"from:dana@north.example", "dana@north.example", `"Dana Weiss"`, `participants:"Weiss, Dana"`, "participants:@south.example",
-		"owner:lee@south.example", "sender:dana@north.example", "from:da*", "subject:kickback", "amount<40", "person:dana",
-	})
-	fileTerms = slices.Concat(commonTerms, []string{"unsearchable:true", "extension:eml"})
-)
-
-// peopleDefinitions ends a query with person:.
-const peopleDefinitions = ` WITH {"dana":["dana@north.example","Dana Weiss"]}`
-
-func generateQuery(random *rand.Rand, terms []string, depth int) string {
-	switch form := random.IntN(5); {
-	case depth == 0 || form < 2:
-		return "(" + terms[random.IntN(len(terms))] + ")"
-	case form == 2:
-		return "NOT " + generateQuery(random, terms, depth-1)
-	default:
-		return "(" + generateQuery(random, terms, depth-1) + []string{" AND ", " OR "}[form-3] + generateQuery(random, terms, depth-1) + ")"
-	}
-}
-
-func definePeople(text string) string {
-	if strings.Contains(text, "person:") {
-		return text + peopleDefinitions
-	}
-	return text
-}
 
 // searchOutcome is all that a client learns about a query.
 type searchOutcome struct {
@@ -126,15 +94,15 @@ func TestEveryRouteGivesTheSameAnswers(t *testing.T) {
 		entry, overlay entrySettings
 		terms          []string
 	}{
-		{"no pushdown", mail, mailOverlay, mailTerms},
+		{"no pushdown", mail, mailOverlay, paritycorpus.MailTerms},
 		{"exact pushdown", mail.merge(entrySettings{
 			"fields.from.pushdown": "exact", "fields.subject.pushdown": "exact", "fields.time.pushdown": "exact", "max_page_size": 4,
-		}), mailOverlay, mailTerms},
+		}), mailOverlay, paritycorpus.MailTerms},
 		{"inexact pushdown", mail.merge(entrySettings{
 			"fields.owner.pushdown": "inexact", "fields.text.pushdown": "inexact", "fields.subject.markup": false, "cursor_type": "offset",
 			"fields.time.pushdown": "inexact", "null_keys": "none",
-		}), mailOverlay, mailTerms},
-		{"files", files, fileOverlay, fileTerms},
+		}), mailOverlay, paritycorpus.MailTerms},
+		{"files", files, fileOverlay, paritycorpus.FileTerms},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -154,18 +122,18 @@ func TestEveryRouteGivesTheSameAnswers(t *testing.T) {
 			var running sync.WaitGroup // Counts and exports mostly wait for site.SharedLinger.
 			defer running.Wait()
 			for number := range len(test.terms) + 12 {
-				text := generateQuery(random, test.terms, 3)
+				text := paritycorpus.GenerateQuery(random, test.terms, 3)
 				if number < len(test.terms) {
 					text = test.terms[number]
 				}
 				if testing.Short() && number%4 != index {
 					continue
 				}
-				request := api.SearchRequest{Query: definePeople(text), PageSize: new(25)}
+				request := api.SearchRequest{Query: paritycorpus.DefinePeople(text), PageSize: new(25)}
 				if test.entry["sortable"] != nil {
 					request.Order = allOrders[random.IntN(len(allOrders))]
 				}
-				terms := []string{definePeople(generateQuery(random, test.terms, 1)), "kickback", definePeople(generateQuery(random, test.terms, 1))}
+				terms := []string{paritycorpus.DefinePeople(paritycorpus.GenerateQuery(random, test.terms, 1)), "kickback", paritycorpus.DefinePeople(paritycorpus.GenerateQuery(random, test.terms, 1))}
 				running.Go(func() {
 					t.Run(fmt.Sprint(text, " in ", request.Order), func(t *testing.T) {
 						expected := observeSearch(t, reference, request, terms)
@@ -173,7 +141,7 @@ func TestEveryRouteGivesTheSameAnswers(t *testing.T) {
 							assert.Equal(t, expected, observeSearch(t, node, request, terms), route)
 						}
 						if number%5 == 0 && !testing.Short() {
-							request.Query = definePeople("source:(a OR b) (" + text + ")")
+							request.Query = paritycorpus.DefinePeople("source:(a OR b) (" + text + ")")
 							actual := observeSearch(t, catalogReference, request, terms)
 							assert.Equal(t, expected.sortBySource().Rows, actual.sortBySource().Rows, "catalog")
 							assert.Equal(t, actual, observeSearch(t, catalogNode, request, terms), "gateway with a catalog")

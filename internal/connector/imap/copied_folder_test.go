@@ -29,6 +29,11 @@ func readRemainder(t *testing.T, connector source.Connector, request source.Page
 	return remainder, err
 }
 
+// selectUnmarked returns those of rows that lack MayRepeat.
+func selectUnmarked(rows []conformance.Row) []conformance.Row {
+	return slices.DeleteFunc(slices.Clone(rows), func(row conformance.Row) bool { return row.MayRepeat })
+}
+
 // newCopyServer serves Archive and Sent, and while hasCopy is true also Restored, which has the UIDVALIDITY of Archive.
 func newCopyServer(hasCopy *atomic.Bool) scriptedServer {
 	return scriptedServer{uids: []uint32{1, 2}, getReply: func(words []string) string {
@@ -68,7 +73,9 @@ func TestCopiedFolderDoesNotEndAWalk(t *testing.T) {
 		for index, row := range rows[:3] {
 			request := source.PageRequest{Limit: 1, Cursor: source.NewCursor(row.Cursor)}
 			hasCopy.Store(true)
-			locations := listLocations(conformance.ReadRows(t, route, request))
+			remainder := conformance.ReadRows(t, route, request)
+			assert.Subset(t, listLocations(remainder), []string{"Restored.1", "Restored.2"})
+			locations := listLocations(selectUnmarked(remainder))
 			assert.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(locations))), locations)
 			locations = slices.DeleteFunc(locations, func(text string) bool { return strings.HasPrefix(text, "Restored") })
 			assert.ElementsMatch(t, listLocations(rows[index+1:]), locations)

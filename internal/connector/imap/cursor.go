@@ -19,6 +19,8 @@ const (
 	trailerBytes = 2
 	// uniqueStartFlag holds progress.hasUniqueStart in the last byte of a trailer, above 6 bits of spacing.
 	uniqueStartFlag spacing = 1 << 6
+	// rereadsCopiesFlag takes that bit in the byte that holds a rereadScope.
+	rereadsCopiesFlag = uniqueStartFlag
 	// timeBytes reaches beyond the year 9999.
 	timeBytes = 5
 	// spacingFlag marks a stored time that has 32 bits, with a spacing in the 7 above them. No time reaches this bit.
@@ -149,12 +151,20 @@ func (l cursorLayout) decodeTimeCursor(cursor string) (key timeKey, matchSpacing
 // encodeUIDCursor writes as many upcoming UIDs as fit in maxBytes. Each run of consecutive UIDs is a varint of the
 // UIDs skipped before it, shifted left. Its low bit says that a varint with the run's remaining length follows.
 // A spacing precedes the runs as a varint with a redundant second byte, which no run has. With progress.hasTrailer it
-// instead ends the cursor, after the high bits of removals, as an incomplete varint.
+// instead ends the cursor, after the high bits of removals, as an incomplete varint. With a rereadScope that varint is the only
+// byte after the progress.
 func (l cursorLayout) encodeUIDCursor(position uidPosition) []byte {
 	const maxOneByteLength = 128
 	cursor := l.encodeLocation(position.location)
 	if l.hasFolders {
 		cursor = position.progress.appendTo(cursor)
+	}
+	if scope := position.progress.reread; scope != rereadsNothing {
+		last := ^maxSpacing | min(position.spacing, rereadsCopiesFlag-1)
+		if scope == rereadsCopies {
+			last |= rereadsCopiesFlag
+		}
+		return append(cursor, byte(last))
 	}
 	var trailer []byte
 	if position.progress.hasTrailer && l.fitsTrailer() {
@@ -204,6 +214,12 @@ func (l cursorLayout) decodeUIDCursor(cursor string) (uidPosition, error) {
 		position.progress = readProgress(reader)
 	}
 	switch rest := reader.Bytes(); {
+	case l.hasFolders && len(rest) == 1 && spacing(rest[0]) > maxSpacing:
+		position.spacing, position.progress.reread = spacing(rest[0])%rereadsCopiesFlag, rereadsMailbox
+		if spacing(rest[0])&rereadsCopiesFlag != 0 {
+			position.progress.reread = rereadsCopies
+		}
+		return position, nil
 	case l.hasFolders && len(rest) >= trailerBytes && spacing(rest[len(rest)-1]) > maxSpacing:
 		position.spacing = spacing(rest[len(rest)-1]) % uniqueStartFlag
 		position.progress.hasUniqueStart = spacing(rest[len(rest)-1])&uniqueStartFlag != 0

@@ -47,8 +47,9 @@ func (f fixture) testCreatedFolders(t *testing.T) {
 	f.moveMessages(t, folders[5], folders[1], 1, 2, 3, 4, 5)
 	require.NoError(t, f.Connect(t).Delete(folders[5]).Wait())
 	for index, route := range routes {
-		_, err := readRemainder(t, route, requests[index])
-		assert.ErrorContains(t, err, "moved into folders")
+		remainder := conformance.ReadRows(t, route, requests[index])
+		assert.Subset(t, listMember(t, remainder, "subject"), []string{folders[5] + "0", folders[5] + "4"})
+		assert.Len(t, selectUnmarked(remainder), 3)
 	}
 }
 

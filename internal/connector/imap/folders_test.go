@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
@@ -135,7 +134,9 @@ func (f fixture) testManyMoves(t *testing.T) {
 	rows, next, err := conformance.FetchRows(t.Context(), connector, request)
 	require.NoError(t, err)
 	assert.Len(t, rows, 7)
-	conformance.RequireFailure(t, connector, source.PageRequest{Cursor: next}, api.SourceChanged, "moved")
+	rows = conformance.ReadRows(t, connector, source.PageRequest{Cursor: next})
+	assert.Contains(t, listMember(t, rows, "subject"), folders[5]+"0")
+	assert.Empty(t, selectUnmarked(rows))
 }
 
 // testLongTimeOrder has more messages than one request downloads the dates of, with bursts, gaps, outliers and copies.

@@ -31,6 +31,7 @@ const (
 	causeRefused     = "refused by the server"
 	causeHidden      = "hidden from IMAP"
 	causeSimilarName = "nearly named in exclude_folders"
+	causeMoved       = "messages were moved during each reading"
 )
 
 // refusedProgress marks the cursor of a refusal row, which follows all of its mailbox. No walk has these sums, except by
@@ -40,9 +41,9 @@ var refusedProgress = progress{sums: powerSums{modulus - 1, modulus - 1, modulus
 // refusal says what the server does not open of one mailbox.
 type refusal struct {
 	owner mailbox
-	// folderNames is sorted. It is nil if the whole mailbox is refused.
+	// folderNames is sorted. It is nil if the whole mailbox is refused, or if the folders are unknown.
 	folderNames []string
-	// parts holds the distinct elements of query.UnsearchablePartsField for folderNames.
+	// parts holds the distinct elements of query.UnsearchablePartsField. It is nil if the whole mailbox is refused.
 	parts []string
 }
 
@@ -149,7 +150,10 @@ func (r *request) newRefusalMessage(refused *refusal, rankTime time.Time) (*mess
 	built := &message{location: location{mailboxKey: refused.owner.key}, owner: refused.owner, keyTime: rankTime, state: stateBuilt}
 	parts, unsearchedFields := refused.parts, r.listMessageFields()
 	if refused.folderNames == nil {
-		parts, unsearchedFields = []string{"mailbox: " + causeRefused}, append(unsearchedFields, fieldFolder)
+		unsearchedFields = append(unsearchedFields, fieldFolder)
+	}
+	if parts == nil {
+		parts = []string{"mailbox: " + causeRefused}
 	}
 	document := rowfit.Document{ID: r.layout.formatID(refused.owner, 0, 0), Time: rankTime, Members: []rowfit.Member{
 		{Name: fieldFolder, Values: refused.folderNames, IsScalar: true},

@@ -5,6 +5,7 @@ package imap
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/emersion/go-imap/v2"
@@ -71,7 +72,7 @@ func (f fixture) testLiveWalks(t *testing.T) {
 	completeCount := 0
 	seeds := liveSeeds
 	if f.isCyrus() {
-		// Cyrus orders its folders by random ids, so about 6% of its walks by UID end in source_changed. Twice the walks, in
+		// Cyrus orders its folders by random ids, so about 6% of its walks by UID read the mailbox again. Twice the walks, in
 		// the same orders, keep that chance from failing the share below.
 		seeds = append([]uint64{2, 4, 5, 6, 7, 8}, seeds...)
 	}
@@ -87,32 +88,39 @@ func (f fixture) testLiveWalks(t *testing.T) {
 		entry := account.FormatEntry("*") + "search_window: 6"
 		nodes := []source.Connector{openConnector(t, entry), openConnector(t, entry)}
 		request := source.PageRequest{Order: []source.Order{source.OrderSource, source.OrderOldest, source.OrderSource, source.OrderNewest}[seed%4]}
-		countBySubject := map[string]int{}
+		countBySubject, isDelivered, isReread := map[string]int{}, map[string]bool{}, false
 		var err error
+		hasRefusalRow := false
 		for pageIndex := 0; err == nil && (pageIndex == 0 || request.Cursor.Valid); pageIndex++ {
 			var rows []conformance.Row
 			request.Limit = 1 + account.random.IntN(6)
 			rows, request.Cursor, err = conformance.FetchRows(t.Context(), nodes[pageIndex%2], request)
-			for _, subject := range listMember(t, rows, "subject") {
-				countBySubject[subject]++
+			if index := slices.Index(conformance.ListIDs(rows), "0.0"); index >= 0 {
+				rows, hasRefusalRow = rows[:index], true
+			}
+			for index, subject := range listMember(t, rows, "subject") {
+				isDelivered[subject] = true
+				if rows[index].MayRepeat && request.Order == source.OrderSource {
+					isReread = true
+				} else {
+					countBySubject[subject]++
+				}
 			}
 			account.makeChange(t)
 		}
-		if err != nil && request.Order == source.OrderSource {
-			require.ErrorIs(t, err, errMessagesMoved, "seed %d", seed)
-			continue
-		}
 		require.NoError(t, err, "seed %d", seed)
-		completeCount++
+		if !isReread {
+			completeCount++
+		}
 		for index := range 40 {
 			subject := fmt.Sprintf("%c%d", 'a'+index/10, index%10)
-			if !account.isDeleted[subject] {
-				assert.Positive(t, countBySubject[subject], "%s is lost, seed %d", subject, seed)
+			if !account.isDeleted[subject] && (!isReread || !hasRefusalRow) {
+				assert.True(t, isDelivered[subject], "%s is lost, seed %d", subject, seed)
 			}
 			if !account.isMoved[subject] || request.Order != source.OrderSource {
 				assert.LessOrEqual(t, countBySubject[subject], 1, "%s is repeated, seed %d", subject, seed)
 			}
 		}
 	}
-	assert.Greater(t, completeCount, len(seeds)*2/3, "walks that ended without source_changed")
+	assert.Greater(t, completeCount, len(seeds)*2/3, "walks that ended without a second reading")
 }

@@ -17,6 +17,14 @@ func sumLastUIDs(folders []folder) (total uint64) {
 	return total
 }
 
+// newPowerSums returns the sums of a walk that has finished none of folders.
+func newPowerSums(folders []folder) (s powerSums) {
+	if sumLastUIDs(folders) < scrambledOffset/2 {
+		s[0] = scrambledOffset
+	}
+	return s
+}
+
 // detectPointMapping requires all folders of the walk. Without scrambledOffset, s[0] is at most the total of their last UIDs. A wrong
 // result, as after the deletion of a folder with millions of UIDs, leaves s without a solution.
 func (s powerSums) detectPointMapping(folders []folder) pointMapping {

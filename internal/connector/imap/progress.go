@@ -49,6 +49,8 @@ type progress struct {
 	hasUniqueStart bool
 	// isCatchingUp is true once every folder has been finished.
 	isCatchingUp bool
+	// reread excludes hasTrailer, whose space it takes.
+	reread rereadScope
 }
 
 type powerSums [sumCount]uint64
@@ -100,8 +102,8 @@ var errMessagesMoved = source.Errorf(api.SourceChanged,
 // finished is the folder of position, read to its end, or nil if it does not exist. The next folder is nil at the end of the mailbox.
 func findNextFolder(position uidPosition, finished *folder, folders []folder) (uidPosition, *folder, error) {
 	p := position.progress
-	if position.folderKey == 0 && sumLastUIDs(folders) < scrambledOffset/2 {
-		p.sums[0] = scrambledOffset
+	if position.folderKey == 0 {
+		p.sums = newPowerSums(folders)
 	}
 	points := p.sums.detectPointMapping(folders)
 	if finished == nil && hasChangedKey(folders, position.folderKey) && !p.suspendCopies(position.location, folders) {
@@ -124,16 +126,26 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 	if index := p.findUnreadIndex(position.folderKey, folders); index >= 0 {
 		next.folderKey = folders[index].key
 		next.progress = p
-		if p.sums.hasFolderKey(folders[index].alternateKey, folders[:index], points) || p.mayHaveReadFolder(folders, index) {
+		if p.reread == rereadsNothing && (p.sums.hasFolderKey(folders[index].alternateKey, folders[:index], points) || p.mayHaveReadFolder(folders, index)) {
 			return position, nil, errFolderCopied
 		}
 		return next, &folders[index], nil
 	}
+	return p.findGrownFolder(next, folders)
+}
+
+// findGrownFolder is findNextFolder once every folder has been finished. next is the start of the mailbox.
+func (p progress) findGrownFolder(next uidPosition, folders []folder) (uidPosition, *folder, error) {
+	points := p.sums.detectPointMapping(folders)
 	grown, lastReadUID, isSolved := p.sums.findUniqueGrowth(folders, points)
-	if !isSolved && p.hasRemovals(folders) {
+	switch {
+	case !isSolved && (p.reread == rereadsCopies || p.hasRemovals(folders)):
 		return next, nil, errMessagesMoved
-	}
-	if grown != nil {
+	case grown == nil && p.hasUniqueStart && slices.ContainsFunc(folders, func(f folder) bool { return f.sharesUIDValidity() }):
+		return rereadCopies(folders).findGrownFolder(next, folders)
+	case !isSolved && p.sums.hasCopiedFolder(folders, points):
+		return next, nil, errFolderCopied
+	case grown != nil:
 		p.sums = p.sums.addTerm(points.computePoint(grown.key), modulus-uint64(lastReadUID)%modulus)
 		p.isCatchingUp = true
 		next.folderKey = grown.key

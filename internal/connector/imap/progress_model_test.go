@@ -19,14 +19,16 @@ type modelFolder struct {
 
 // mailboxModel is a mailbox, and an interleave over it that uses findNextFolder and the encoding of its cursor.
 type mailboxModel struct {
-	folders        []*modelFolder
-	messageCount   int
-	position       uidPosition
+	folders      []*modelFolder
+	messageCount int
+	position     uidPosition
+	// deliveryCounts counts the deliveries without MayRepeat, and isReread holds the others.
 	deliveryCounts map[int]int
+	isReread       map[int]bool
 }
 
 func newMailboxModel(folderCount, messagesPerFolder int) *mailboxModel {
-	model := &mailboxModel{position: uidPosition{progress: progress{hasTrailer: true}}, deliveryCounts: map[int]int{}}
+	model := &mailboxModel{position: uidPosition{progress: progress{hasTrailer: true}}, deliveryCounts: map[int]int{}, isReread: map[int]bool{}}
 	for index := range folderCount {
 		model.folders = append(model.folders, &modelFolder{name: fmt.Sprint("F", index), uidValidity: 1_800_000_000 + uint32(index)})
 		for range messagesPerFolder {
@@ -76,7 +78,11 @@ func (m *mailboxModel) readUIDs(t *testing.T, uidCount int) (isAtEnd bool, err e
 			}
 		}
 		index := slices.IndexFunc(m.folders, func(f *modelFolder) bool { return f.name == current.encodedName })
-		m.deliveryCounts[m.folders[index].messages[m.position.uid]]++
+		if number := m.folders[index].messages[m.position.uid]; m.position.progress.reread == rereadsNothing {
+			m.deliveryCounts[number]++
+		} else {
+			m.isReread[number] = true
+		}
 		m.position.uid++
 	}
 	return false, nil
@@ -100,6 +106,9 @@ func TestWalkContinuesAfterAFolderIsCopied(t *testing.T) {
 			require.NoError(t, err)
 			model.copyFolder(model.folders[index%4], fmt.Sprint("Restored", index))
 			model.checkRemainder(t, 12)
+			for number := 13; number <= model.messageCount; number++ {
+				require.True(t, model.deliveryCounts[number] > 0 || model.isReread[number], "message %d of the copy is hidden", number)
+			}
 		}
 	}
 }

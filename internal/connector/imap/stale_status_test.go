@@ -61,7 +61,7 @@ func TestMoveOutOfAStaleOpenFolderIsDetected(t *testing.T) {
 		for index := range maxGrownCount {
 			f.moveMessages(t, folders[index], folders[index+1], 2)
 		}
-		_, err = readRemainder(t, idle, newResumeRequest(source.OrderSource, rows))
-		assert.ErrorIs(t, err, errMessagesMoved, "after %d folders", finishedCount)
+		remainder := conformance.ReadRows(t, idle, newResumeRequest(source.OrderSource, rows))
+		assert.Contains(t, listMember(t, remainder, "subject"), folders[0]+"0", "after %d folders", finishedCount)
 	}
 }

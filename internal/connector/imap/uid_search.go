@@ -89,7 +89,7 @@ func (w *folderWalk) listMessages() (page, error) {
 			// A message can move between the STATUS commands of two folders.
 			return page{}, staleError{plan.err}
 		}
-		return page{}, plan.err
+		return w.recoverWalk(plan.err)
 	}
 	if err := w.runSteps(w.listSearchSteps(reuseGuesses(plan.segments, guess.segments))...); err != nil {
 		return page{}, err
@@ -141,7 +141,7 @@ func (w *folderWalk) planSearch(folders []folder) searchPlan {
 		plan.end.folderKey = folders[0].key
 	}
 	if plan.end.folderKey == 0 {
-		plan.end.progress.hasTrailer = w.layout.fitsTrailer()
+		plan.end.progress.hasTrailer = w.layout.fitsTrailer() && plan.end.progress.reread == rereadsNothing
 	}
 	current := findFolder(folders, plan.end.folderKey)
 	uidBudget, messageBudget := w.computeBudgets()
@@ -356,7 +356,7 @@ func (w *folderWalk) buildPage(plan searchPlan, prefetched *prefetch) (result pa
 			if position.spacing > 1 || searched.filter.Kind != query.KindTrue {
 				position.upcoming = searched.matches[index+1:]
 			}
-			found.cursor = w.layout.encodeUIDCursor(position)
+			found.cursor, found.mayRepeat = w.layout.encodeUIDCursor(position), position.progress.reread != rereadsNothing
 			result.messages = append(result.messages, found)
 		}
 	}

@@ -26,8 +26,9 @@ const maxRequestCount = 10_000
 // Row is a copy of a yielded row.
 type Row struct {
 	record.Record
-	Cursor  string
-	Locator string
+	Cursor    string
+	Locator   string
+	MayRepeat bool
 }
 
 // FetchRows fetches one page. A zero Order is OrderSource, and a zero Limit the largest page.
@@ -41,7 +42,7 @@ func FetchRows(ctx context.Context, connector source.Connector, request source.P
 		if yielded.Excluded {
 			return nil
 		}
-		row := Row{Cursor: string(yielded.Cursor), Locator: string(yielded.Locator)}
+		row := Row{Cursor: string(yielded.Cursor), Locator: string(yielded.Locator), MayRepeat: yielded.MayRepeat}
 		_, err := row.Parse(bytes.Clone(yielded.JSON))
 		rows = append(rows, row)
 		return err

@@ -279,7 +279,7 @@ func TestCatchUpKeepsTheMailOfARecreatedFolderThatReusesItsIDs(t *testing.T) {
 	})
 }
 
-func TestRestartRepeatsNoMailAfterMovesIntoManyFolders(t *testing.T) {
+func TestSecondReadingRepeatsNoMailAfterMovesIntoManyFolders(t *testing.T) {
 	names := []string{"A", "B", "C", "D", "E", "F"}
 	runOnMail(t, "*", func(a mailAccount) {
 		for _, name := range names {
@@ -294,8 +294,7 @@ func TestRestartRepeatsNoMailAfterMovesIntoManyFolders(t *testing.T) {
 		for index, subject := range formatSubjects("new", 3) {
 			a.addMessages(getFolder(index+1), subject)
 		}
-		require.ErrorContains(a, reviewed.readRemainder(), "source_changed")
-		require.NoError(a, reviewed.readRemainder("mail"))
+		require.NoError(a, reviewed.readRemainder())
 		assert.Empty(a, reviewed.catchUp().MissingRowCounts)
 		assert.ElementsMatch(a, slices.Concat(all.subjects, formatSubjects("new", 3)), reviewed.subjects)
 	})

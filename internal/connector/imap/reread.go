@@ -1,0 +1,57 @@
+package imap
+
+import "slices"
+
+// rereadScope says which folders of its mailbox an interleave is reading for the second time. Their rows have MayRepeat.
+//
+// The scope only widens, so a mailbox is read at most three times. If the last reading fails too, a refusal row ends the mailbox.
+type rereadScope uint8
+
+const (
+	rereadsNothing rereadScope = iota
+	// rereadsCopies covers the folders that have come to share a UIDVALIDITY. A restored one can hold mail that its original has lost.
+	rereadsCopies
+	rereadsMailbox
+)
+
+// fitsRereadScope reports whether a cursor has space for the byte that holds a rereadScope.
+func (l cursorLayout) fitsRereadScope() bool {
+	return l.hasFolders && len(l.encodeUIDCursor(uidPosition{})) < l.maxBytes
+}
+
+// rereadCopies returns a progress in which the folders that share a UIDVALIDITY are unread, and all others are finished.
+func rereadCopies(folders []folder) progress {
+	p := progress{sums: newPowerSums(folders), isCatchingUp: true, reread: rereadsCopies}
+	points := p.sums.detectPointMapping(folders)
+	for index := range folders {
+		if finished := &folders[index]; !finished.sharesUIDValidity() {
+			p.sums = p.sums.addTerm(points.computePoint(finished.key), uint64(finished.lastUID))
+		}
+	}
+	return p
+}
+
+// hasCopiedFolder reports whether s has a term for the UIDVALIDITY that several of folders now share, so that all of those are unread under their keys.
+func (s powerSums) hasCopiedFolder(folders []folder, points pointMapping) bool {
+	isTested := map[uint32]bool{}
+	return slices.ContainsFunc(folders, func(copied folder) bool {
+		if !copied.sharesUIDValidity() || isTested[copied.uidValidity] {
+			return false
+		}
+		isTested[copied.uidValidity] = true
+		others := slices.DeleteFunc(slices.Clone(folders), func(other folder) bool { return other.uidValidity == copied.uidValidity })
+		return s.hasFolderKey(copied.uidValidity, others, points)
+	})
+}
+
+// recoverWalk returns the reply to a request whose cursor cannot be continued exactly, for the reason cause.
+func (w *folderWalk) recoverWalk(cause error) (page, error) {
+	switch {
+	case !w.layout.fitsRereadScope():
+		return page{}, cause
+	case w.after.progress.reread == rereadsMailbox:
+		return w.appendRefusal(page{}, &refusal{owner: w.mailbox, parts: []string{"folder: " + causeMoved}})
+	}
+	start := uidPosition{location: location{mailboxKey: w.mailbox.key}, progress: progress{reread: rereadsMailbox}, spacing: w.after.spacing}
+	return page{next: w.layout.newUIDCursor(start)}, nil
+}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"flag"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -11,8 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/internal/config"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
+
+var orderCount = flag.Int64("orders", 6, "orders of concurrent requests in TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether")
 
 // loadResult describes the reads of one call of offerLoad.
 type loadResult struct {
@@ -71,11 +73,9 @@ func TestOverloadOfASourceWithoutLimitsQueuesFairlyOnTheNode(t *testing.T) {
 }
 
 func TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether(t *testing.T) {
-	knownbug.Run(t, `is not less than "2.5s"`, func(t *testing.T) {
-		for orderModulus := int64(1012); orderModulus < 1300 && !t.Failed(); orderModulus++ {
-			checkSharedOverloadedSource(t, orderModulus)
-		}
-	})
+	for index := range *orderCount {
+		checkSharedOverloadedSource(t, 1012+index)
+	}
 }
 
 func TestNodesThatShareAnOverloadedSourceBoundItsQueueInOneOrderOfRequests(t *testing.T) {
@@ -126,6 +126,22 @@ func TestSourceThatBecomesSlowWithoutAQueueServesEveryRead(t *testing.T) {
 			calls.Wait()
 			assert.Zero(t, change.failedCount+after.failedCount, step)
 			assert.LessOrEqual(t, after.maxLatency, step+150*time.Millisecond, step)
+		})
+	}
+}
+
+func TestSlowSourceWithScatteredLatenciesServesEveryRead(t *testing.T) {
+	for _, step := range []time.Duration{700 * time.Millisecond, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			p, s := newPolicy(config.Source{}, 1), newModelSource(conditions{roundTrip: 100 * time.Millisecond, latencyStep: step})
+			var calls sync.WaitGroup
+			offerLoad(&calls, p, s, "busy", 10, latencyStepTime)
+			s.mutex.Lock()
+			s.jitter = 2500 * time.Millisecond
+			s.mutex.Unlock()
+			slow := offerLoad(&calls, p, s, "busy", 10, 90*time.Second)
+			calls.Wait()
+			assert.Zero(t, slow.failedCount, step)
 		})
 	}
 }

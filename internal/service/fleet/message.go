@@ -103,6 +103,8 @@ type result struct {
 	Hits         api.HitCount
 	Health       api.SourceHealth
 	Profile      profile.Totals
+	// IsCongested accompanies the rows of a read. It is the result of scheduler.Policy.IsCongested.
+	IsCongested bool
 	// WindowBytes accompanies Health.
 	WindowBytes int
 	Vote        voteReply

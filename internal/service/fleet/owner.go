@@ -136,7 +136,7 @@ func (r *rowReply) serve(ctx context.Context, call scheduler.Call) error {
 			outcome.Status = statusInterrupted
 		}
 	}
-	outcome.Profile = recorder.GetTotals()
+	outcome.Profile, outcome.IsCongested = recorder.GetTotals(), s.policy.IsCongested()
 	sendResult(r.exchange, rows, outcome)
 	return nil
 }

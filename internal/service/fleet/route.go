@@ -28,10 +28,11 @@ const (
 
 // ShouldForward implements scheduler.Router. This is the whole routing rule: a source with limits or scarce connections is read
 // through its owner. Of the other reads, those whose reply fits TCP's initial window go directly, and larger ones through the owner,
-// whose windows are open. So does a read that takes a request for each row, and so needs a whole pool. While one owner suffices and this
-// node is not busy, it also takes the reads that nearly fill that window, and those that would wait for a handshake here.
+// whose windows are open. So does a read that takes a request for each row, and so needs a whole pool, and any read of a source that
+// is queueing its requests. While one owner suffices and this node is not busy, it also takes the reads that nearly fill that window, and
+// those that would wait for a handshake here.
 func (s *Source) ShouldForward(call scheduler.Call) bool {
-	isOptional := !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.InitialWindowBytes
+	isOptional := !s.isExclusive() && !s.hasCostlyRows && call.ExpectedBytes < network.InitialWindowBytes && !s.policy.HasLateReplies()
 	isBusy := s.fleet.recordRead(time.Now())
 	if isOptional && (isBusy || call.IsBulk() || call.ExpectedBytes < network.MinBulkBytes && !s.lacksConnection()) {
 		return false
@@ -93,6 +94,9 @@ func (s *Source) sendToOwner(ctx context.Context, call *scheduler.Call, asked *o
 	opened, err := s.openHop(ctx, s.iterateOwners(startIndex), call, asked)
 	if err == nil {
 		err = readHop(opened)
+		if err == nil && opened.hasEnded {
+			s.policy.AdoptCongestion(opened.result.IsCongested)
+		}
 	}
 	if errors.Is(err, errNoPeer) || errors.Is(err, errPeerOverloaded) && !s.isExclusive() {
 		s.hasServed.Store(true)

@@ -24,7 +24,7 @@ type folder struct {
 	alternateKey uint32
 	// isLabel is true of a folder of Gmail whose messages are all in another folder of the source.
 	isLabel bool
-	// withholdingCause is set for those of refusedFolders that the server was not asked to open.
+	// withholdingCause is set for a withheld folder that the server has not refused.
 	withholdingCause string
 	folderState
 }

@@ -39,6 +39,29 @@ func (r *request) selectsFolders() bool {
 // cursors, locators and ids that name it keep their meaning.
 func (r *request) skipsFolder(target *folder) bool { return target.isLabel && !r.readsLabels }
 
+// gmailSizeLimits lists the values that Google documents for the setting maxFolderSize ("Folder size limits"), which hides the older
+// messages of every folder.
+var gmailSizeLimits = []uint32{1000, 2000, 5000, 10_000}
+
+// listCutFolders returns those of knownFolders that may show only a part of their messages. Such a folder is the largest, has exactly one of
+// gmailSizeLimits, and has assigned more UIDs.
+func (s *session) listCutFolders() (cut []folder) {
+	if !s.isGmail() {
+		return nil
+	}
+	var maxMessageCount uint32
+	for index := range s.knownFolders {
+		maxMessageCount = max(maxMessageCount, s.knownFolders[index].messageCount)
+	}
+	for _, known := range s.knownFolders {
+		if known.messageCount == maxMessageCount && slices.Contains(gmailSizeLimits, maxMessageCount) && known.countRemovals() > 0 {
+			known.withholdingCause = causeSizeLimit
+			cut = append(cut, known)
+		}
+	}
+	return cut
+}
+
 // listHiddenFolders returns those of All Mail, Trash and Spam that the source covers, and that listed lacks because the owner of the
 // mailbox has turned off "Show in IMAP". They have their English names.
 func (s *session) listHiddenFolders(listed []listEntry) (hidden []folder) {

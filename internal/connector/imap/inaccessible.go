@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,6 +33,8 @@ const (
 	causeHidden      = "hidden from IMAP"
 	causeSimilarName = "nearly named in exclude_folders"
 	causeMoved       = "messages were moved during each reading"
+	causeSizeLimit   = "cut by Gmail's folder size limit"
+	causeInterrupted = "not served during a part of this search"
 )
 
 // refusedProgress marks the cursor of a refusal row, which follows all of its mailbox. No walk has these sums, except by
@@ -74,16 +77,12 @@ func (s *session) recordRefusal(target *folder) (isConfirmed bool) {
 	return count == confirmedRefusalCount
 }
 
-// findRefusal returns those folders of the last listing that the server refuses and the filter selects, or nil.
+// findRefusal returns those folders of the last listing that the server withholds and the filter selects, or nil.
 func (o *operation) findRefusal() *refusal {
 	var names, parts []string
-	// The digest in the cursor of an earlier release covers no hidden folder.
-	omitsHidden := o.RuleRevision != source.RuleRevisionCurrent && o.Order != source.OrderSource
-	for index := range o.refusedFolders {
-		refused := &o.refusedFolders[index]
-		if omitsHidden && refused.withholdingCause == causeHidden {
-			continue
-		}
+	withheld := slices.Concat(o.refusedFolders, o.listCutFolders())
+	for index := range withheld {
+		refused := &withheld[index]
 		if !o.skipsFolder(refused) && newSelector(o.Filter, o.layout).specializeFilter(o.mailbox, refused).Kind != query.KindFalse {
 			names, parts = append(names, refused.name), append(parts, "folder: "+cmp.Or(refused.withholdingCause, causeRefused))
 		}
@@ -152,6 +151,9 @@ func (r *request) newRefusalMessage(refused *refusal, rankTime time.Time) (*mess
 	if refused.folderNames == nil {
 		unsearchedFields = append(unsearchedFields, fieldFolder)
 	}
+	if r.layout.hasMailboxes && refused.owner.name == "" {
+		unsearchedFields = append(unsearchedFields, fieldCustodian)
+	}
 	if parts == nil {
 		parts = []string{"mailbox: " + causeRefused}
 	}
@@ -167,20 +169,28 @@ func (r *request) newRefusalMessage(refused *refusal, rankTime time.Time) (*mess
 	return built, r.memory.Reserve(len(built.row.JSON))
 }
 
+// getPositionAfterRefusal returns the position of the refusal row of owner in OrderSource.
+func (l cursorLayout) getPositionAfterRefusal(owner mailbox) uidPosition {
+	if !l.hasFolders {
+		return uidPosition{location: location{uid: math.MaxUint32}}
+	}
+	return uidPosition{location: location{mailboxKey: owner.key}, progress: refusedProgress}
+}
+
 // appendRefusal ends result, which has reached the end of its mailbox, with the row of refused.
 func (r *request) appendRefusal(result page, refused *refusal) (page, error) {
 	built, err := r.newRefusalMessage(refused, time.Time{})
 	if err != nil {
 		return page{}, err
 	}
-	built.cursor = r.layout.encodeUIDCursor(uidPosition{location: built.location, progress: refusedProgress})
+	built.cursor = r.layout.encodeUIDCursor(r.layout.getPositionAfterRefusal(refused.owner))
 	result.messages = append(result.messages, built)
 	return result, nil
 }
 
 // findRefusalOwner returns the mailbox whose refusal row has id, if the source covers one.
 func (r *request) findRefusalOwner(ctx context.Context, id string) (owner mailbox, isFound bool, _ error) {
-	if !r.layout.hasFolders || !strings.HasSuffix(id, "0.0") {
+	if !strings.HasSuffix(id, r.layout.formatID(mailbox{}, 0, 0)) {
 		return owner, false, nil
 	}
 	mailboxes, err := r.listMailboxes(ctx, r.Filter)
@@ -220,9 +230,12 @@ func (r *request) fetchRefusalRow(ctx context.Context, owner mailbox, yield func
 }
 
 // addRefusal adds the key and the hash of refused to found, which holds the keys of one mailbox.
+// In a source of one folder, the cursor has the UIDVALIDITY in place of that hash.
 func (w *timeWalk) addRefusal(found *keyRange, refused *refusal) {
-	found.keys = append(found.keys, timeKey{unixTime: w.clampTime(0), location: location{mailboxKey: refused.owner.key}})
-	found.undatedDigest += refused.computeHash()
+	found.keys = append(found.keys, timeKey{unixTime: w.clampTime(0), location: location{mailboxKey: refused.owner.key, folderKey: found.uidValidity}})
+	if w.layout.hasFolders {
+		found.undatedDigest += refused.computeHash()
+	}
 	found.refusals = append(found.refusals, refused)
 }
 
@@ -230,7 +243,7 @@ func (w *timeWalk) addRefusal(found *keyRange, refused *refusal) {
 func (w *timeWalk) buildRefusalRows(listed page, refusals []*refusal) error {
 	for _, refused := range refusals {
 		index := slices.IndexFunc(listed.messages, func(current *message) bool {
-			return current.location == location{mailboxKey: refused.owner.key}
+			return current.mailboxKey == refused.owner.key && current.uid == 0
 		})
 		if index < 0 {
 			continue

@@ -80,7 +80,13 @@ func TestDigestSeparatesAllSetsOfWithheldDates(t *testing.T) {
 			}
 			arrivalMinute.Store(int64(minute))
 			for _, row := range rows {
-				conformance.RequireFailure(t, connector, source.PageRequest{Order: source.OrderOldest, Cursor: source.NewCursor(row.Cursor)}, api.SourceChanged, "withholds")
+				request := source.PageRequest{Order: source.OrderOldest, Cursor: source.NewCursor(row.Cursor)}
+				following, _, err := conformance.FetchRows(t.Context(), connector, request)
+				if err == nil && folderName == "*" {
+					require.Contains(t, string(following[0].JSON), interruptionPart)
+				} else {
+					conformance.RequireFailure(t, connector, request, api.SourceChanged, "withholds")
+				}
 			}
 		}
 		require.Positive(t, arrivalMinute.Load(), "no arrival time has a colliding 7-bit digest")

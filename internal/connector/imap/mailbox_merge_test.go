@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
 )
@@ -262,5 +261,9 @@ func TestEndOfARefusalIsNoticedDespiteHints(t *testing.T) {
 		require.Len(t, fetchPage(t, connector, &request, 10), 10)
 	}
 	server.modify(func() { clear(server.isRefused) })
-	conformance.RequireFailure(t, server.openConnector(t), request, api.SourceChanged, "refuses other folders or mailboxes")
+	rows := conformance.ReadRows(t, server.openConnector(t), source.PageRequest{Order: request.Order, Cursor: request.Cursor, Limit: 1000})
+	assert.Contains(t, string(rows[0].JSON), interruptionPart)
+	assert.True(t, rows[0].MayRepeat)
+	expected := server.listSortedIDs(request.Order)
+	assert.Equal(t, expected[len(expected)-len(rows)+1:], conformance.ListIDs(rows[1:]))
 }

@@ -58,6 +58,9 @@ func countCopies(keys []timeKey, original timeKey) int {
 // unchanged. Otherwise it returns all copies, and sets mayRepeat.
 func (p copyProgress) selectRemaining(copies []timeKey) (_ []timeKey, _ copyProgress, isExact bool) {
 	var prefix copyProgress
+	if p.digest == prefix.digest {
+		return copies, p, true
+	}
 	for index, key := range copies {
 		if prefix = prefix.addDelivery(key); prefix.digest == p.digest {
 			return copies[index+1:], p, true

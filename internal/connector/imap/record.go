@@ -75,7 +75,10 @@ func (r *request) fetchCopiedRow(ctx context.Context, owner mailbox, target loca
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
 	reader := &contentReader{ctx: ctx, request: c.newRequest(source.PageRequest{}), target: c.layout.parseID(id)}
 	reader.request.readsRecord = true
-	_, isRefusalRow, err := reader.request.findRefusalOwner(ctx, id)
+	owner, isRefusalRow, err := reader.request.findRefusalOwner(ctx, id)
+	if isRefusalRow && !c.layout.hasFolders { // Only Gmail's size limit gives such a source that row.
+		err = reader.request.fetchRefusalRow(ctx, owner, func(*source.Row) error { return nil })
+	}
 	if err != nil || isRefusalRow {
 		return nil, cmp.Or(err, errors.ErrUnsupported)
 	}

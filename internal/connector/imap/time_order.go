@@ -156,13 +156,16 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 // finishPage is buildPage after the checks of the cursor's digest.
 func (w *timeWalk) finishPage(found keyRange, mailboxes []mailbox) (page, error) {
 	switch {
-	case found.isExhaustive && !w.hasSameUndatedDigest(found) && len(found.refusals) == 0:
+	case found.isExhaustive && w.hasSameUndatedDigest(found), !found.isExhaustive && w.hasSameRefusals(found):
+		listed := w.buildPage(found, mailboxes)
+		return listed, w.buildRefusalRows(listed, found.refusals)
+	case w.needsInterruptionRow(found):
+		return w.buildInterruptionPage(found)
+	case found.isExhaustive && (len(found.refusals) == 0 || !w.layout.hasFolders):
 		return page{}, errDatesChanged
-	case found.isExhaustive && !w.hasSameUndatedDigest(found), !found.isExhaustive && !w.hasSameRefusals(found):
+	default:
 		return page{}, errRefusalsChanged
 	}
-	listed := w.buildPage(found, mailboxes)
-	return listed, w.buildRefusalRows(listed, found.refusals)
 }
 
 // searchAllMailboxes searches the period that the spacing of the cursor suggests. If there is none, or if that period

@@ -27,7 +27,8 @@ func (r *request) listMessagesByUID(ctx context.Context) (result page, err error
 		return page{}, err
 	}
 	mailboxes = slices.DeleteFunc(mailboxes, func(candidate mailbox) bool {
-		return candidate.key < after.mailboxKey || candidate.key == after.mailboxKey && after.progress.sums == refusedProgress.sums
+		ended := r.layout.getPositionAfterRefusal(candidate)
+		return candidate.key < after.mailboxKey || after.location == ended.location && after.progress.sums == ended.progress.sums
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -63,20 +63,14 @@ func TestFolderThatGmailHidesBecomesARow(t *testing.T) {
 	}
 	withSpam := server.openFolder(t, "*", "")
 	assert.Contains(t, describeFolderRows(conformance.ReadRows(t, withSpam, source.PageRequest{})), `[Gmail]/Spam[folder: hidden from IMAP]`)
-	stored := source.PageRequest{Order: source.OrderNewest, Cursor: source.NewCursor(firstRowByOrder[source.OrderNewest].Cursor), RuleRevision: source.RuleRevisionFormat6}
-	assert.Len(t, conformance.ReadRows(t, withSpam, stored), 1, "the cursor of an earlier release knows no hidden folder")
 
 	hidesAllMail.Store(true)
 	const withheld = `[Gmail]/All Mail[folder: hidden from IMAP]`
 	for order, firstRow := range firstRowByOrder {
 		rows := conformance.ReadRows(t, connector, source.PageRequest{Order: order, Limit: 1})
 		assert.ElementsMatch(t, []string{"INBOX", "[Gmail]/Papierkorb", withheld}, describeFolderRows(rows))
-		rows, _, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Order: order, Cursor: source.NewCursor(firstRow.Cursor)})
-		if err == nil {
-			assert.Contains(t, describeFolderRows(rows), withheld, order)
-		} else {
-			require.ErrorContains(t, err, "source_changed", order)
-		}
+		rows = conformance.ReadRows(t, connector, source.PageRequest{Order: order, Cursor: source.NewCursor(firstRow.Cursor)})
+		assert.Contains(t, describeFolderRows(rows), withheld, order)
 	}
 	assert.Equal(t, []string{"INBOX"}, describeFolderRows(conformance.ReadRows(t, connector, conformance.NewRequest(t, connector, "folder:INBOX"))))
 }

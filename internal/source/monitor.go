@@ -66,7 +66,8 @@ func AcquireLocally(ctx context.Context, resource *semaphore.Weighted, weight in
 // NewGuard is match.NewGuard for a call of a connector. The matching of a long text does not count as the source's silence.
 func NewGuard(ctx context.Context, memory match.Memory) *match.Guard {
 	guard := match.NewGuard(ctx, memory)
-	guard.RecordProgress = GetMonitor(ctx).RecordProgress
+	monitor := GetMonitor(ctx)
+	guard.RecordProgress, guard.BeginLongMatch = monitor.RecordProgress, monitor.SuspendTimeout
 	return guard
 }
 

@@ -159,6 +159,8 @@ type Row struct {
 	OmittedBytes int
 	// MayRepeat marks a row that a gateway may have sent before.
 	MayRepeat bool
+	// ReleaseParser, unless nil, lets other replies be parsed while this row takes long to match. It is valid until yield returns.
+	ReleaseParser func()
 }
 
 // GetByteCount returns the length of the row's JSON as the connector yielded it, which does not depend on the route.

@@ -221,14 +221,16 @@ func (o *operation) buildRow(built *message, parsed *draft) (row source.Row, err
 	if err := document.BuildRow(&row.Record, o.capabilities.MaxRowBytes, o.Residual); err != nil {
 		return row, err
 	}
-	if o.residual != nil && !o.residual.Match(&row.Record) {
+	// After a cancellation the result is a superset, which the caller filters again.
+	matcher := o.residual.WithGuard(source.NewGuard(o.ctx, o.memory))
+	if matcher != nil && !matcher.Match(&row.Record) {
 		if parsed.isPlaceholder {
 			// A term under NOT may have matched the notice, which says nothing about the message.
 			return o.buildRow(built, &draft{
 				root: email.NewPart(email.Header{}, nil), time: parsed.time, unsearchableParts: parsed.unsearchableParts, unsearchedFields: parsed.unsearchedFields,
 			})
 		}
-		return buildExcludedRow(document, row.FindUnreadReason(o.residual))
+		return buildExcludedRow(document, row.FindUnreadReason(matcher))
 	}
 	switch {
 	case built.locator != "":

@@ -103,13 +103,16 @@ func (c projectingConnector) listScanFields(request source.PageRequest) []string
 }
 
 func (c projectingConnector) scan(ctx context.Context, request source.PageRequest, fields []string, page *projectedPage) (source.Cursor, error) {
-	matcher := match.Compile(request.Residual)
+	matcher := source.NewRowMatcher(ctx, match.Compile(request.Residual))
 	maxRowCount := c.getMaxRowCount(request.Limit)
 	return c.search(ctx, &searchRequest{PageRequest: request, fields: fields}, func(row *source.Row) error {
 		if len(page.rows) == maxRowCount {
 			return source.Errorf(api.SourceOverlongPage, "the reply has more than %d rows", maxRowCount)
 		}
-		if matcher.Match(&row.Record) {
+		if matcher.Match(row) {
+			if err := matcher.Err(); err != nil {
+				return err
+			}
 			id := string(row.ID)
 			if _, isRepeated := page.pendingIndexByID[id]; isRepeated {
 				return source.Errorf(api.SourceCursorLoop, "one reply holds the same row twice")

@@ -56,6 +56,8 @@ type replyParser struct {
 	replyState
 	body bodyReader
 	row  source.Row
+	// releaseSlot is that of body.network.
+	releaseSlot func()
 	// rowCursors holds the decoded row cursors end to end, and rowCursorEnds the end of each.
 	rowCursors    []byte
 	rowCursorEnds []int
@@ -71,9 +73,13 @@ type replyState struct {
 	hasRows, hasNextCursor, hasCursors bool
 }
 
-var parserPool = sync.Pool{New: func() any { return new(replyParser) }}
+var parserPool = sync.Pool{New: func() any {
+	created := new(replyParser)
+	created.releaseSlot = created.body.network.releaseSlot
+	return created
+}}
 
-// parseSearchReply yields the rows of response. yield may run in a slot of parseGate, so it should not block.
+// parseSearchReply yields the rows of response. yield may run in a slot of parseGate, so it calls source.Row.ReleaseParser before long work.
 func parseSearchReply(ctx context.Context, response *http.Response, limits replyLimits, yield func(*source.Row) error) (searchReply, error) {
 	p := parserPool.Get().(*replyParser)
 	defer p.release()
@@ -188,6 +194,10 @@ func (p *replyParser) parseRow() error {
 	}
 	p.rowCount++
 	p.rowBytes += len(text)
+	if len(text) > ungatedBytes { // Even a word takes longer to match in such a row than the row has taken to parse.
+		p.releaseSlot()
+	}
+	p.row.ReleaseParser = p.releaseSlot
 	return p.yield(&p.row)
 }
 

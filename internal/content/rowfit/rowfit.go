@@ -83,6 +83,16 @@ func (d Document) BuildRow(row *record.Record, maxRowBytes int, residual query.F
 	return cmp.Or(d.getGuardError(), err)
 }
 
+// findGuard returns the first Guard of the members, or nil.
+func (d Document) findGuard() *match.Guard {
+	for index := range d.Members {
+		if guard := d.Members[index].Guard; guard != nil {
+			return guard
+		}
+	}
+	return nil
+}
+
 func (d Document) getGuardError() (err error) {
 	for index := range d.Members {
 		err = cmp.Or(d.Members[index].Guard.Err(), err)
@@ -108,7 +118,7 @@ func (d Document) fitRow(row *record.Record, maxRowBytes int, residual query.Fil
 	if err := d.encode(row, false); err != nil || (len(row.JSON) <= maxRowBytes && !slices.ContainsFunc(d.Members, Member.exceedsMaxBytes)) {
 		return err
 	}
-	matcher := match.Compile(residual)
+	matcher := match.Compile(residual).WithGuard(d.findGuard())
 	result := matcher.Evaluate(row)
 	passages := make([][]string, len(d.Members))
 	if err := d.encodeShortened(row, maxRowBytes, passages); err != nil || matcher.Evaluate(row) == result {

@@ -1,6 +1,7 @@
 package bookmark
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -85,7 +86,7 @@ func (s *sourceFetcher) collectReply(ctx context.Context, request source.PageReq
 	buffers := &bufferAccount{memory: s.memory}
 	defer buffers.release()
 	request.Memory = buffers
-	collected := &reply{}
+	collected, matcher := &reply{}, source.NewRowMatcher(ctx, s.Definition.GetMatcher())
 	var rowCount, byteCount int
 	collected.next, err = s.Definition.Connector.FetchPage(ctx, request, func(row *source.Row) error {
 		rowCount++
@@ -99,8 +100,8 @@ func (s *sourceFetcher) collectReply(ctx context.Context, request source.PageReq
 		if collected.rowCount <= selector.skipCount || len(collected.matches) == selector.matchCount {
 			return nil
 		}
-		match, err := s.buildMatch(row)
-		if match == nil {
+		match, err := s.buildMatch(row, matcher)
+		if err = cmp.Or(matcher.Err(), err); err != nil || match == nil {
 			return err
 		}
 		collected.matches = append(collected.matches, match)
@@ -115,9 +116,8 @@ func (s *sourceFetcher) collectReply(ctx context.Context, request source.PageReq
 }
 
 // buildMatch returns row as a scan delivers it, or nil if it does not match.
-func (s *sourceFetcher) buildMatch(row *source.Row) (*iterator.Match, error) {
-	matcher := s.Definition.GetMatcher()
-	if row.Excluded || matcher != nil && !row.IsMatch && !matcher.Match(&row.Record) {
+func (s *sourceFetcher) buildMatch(row *source.Row, matcher *source.RowMatcher) (*iterator.Match, error) {
+	if !matcher.Match(row) {
 		return nil, nil
 	}
 	if len(row.JSON) > s.Definition.Capabilities.MaxRowBytes {
@@ -126,7 +126,7 @@ func (s *sourceFetcher) buildMatch(row *source.Row) (*iterator.Match, error) {
 	if err := s.memory.Reserve(int64(len(row.JSON) + stream.MatchOverheadBytes)); err != nil {
 		return nil, err
 	}
-	matcher.MarkUnreadable(&row.Record)
+	matcher.GetMatcher().MarkUnreadable(&row.Record)
 	return &iterator.Match{ID: string(row.ID), Fields: row.AppendFields(make([]byte, 0, len(row.JSON))), Locator: string(row.Locator)}, nil
 }
 

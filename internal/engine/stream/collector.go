@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -52,10 +53,12 @@ type collector struct {
 	definition *Definition
 	read       *iterator.Read
 	onlyDemand *iterator.Demand
-	matcher    *match.Matcher
-	reply      Reply
-	format     source.StreamFormat
-	chunk      []byte
+	rowMatcher *source.RowMatcher
+	// matcher is that of rowMatcher.
+	matcher *match.Matcher
+	reply   Reply
+	format  source.StreamFormat
+	chunk   []byte
 	// text backs the ids and the cursors of the latest rows.
 	text strings.Builder
 
@@ -88,8 +91,9 @@ func (d *Definition) GetMaxRetainedBytes() int {
 // d.OnlyDemand.
 func (d *Definition) collectReply(ctx context.Context, account Account, read *iterator.Read, onlyDemand *iterator.Demand) (_ *Reply, err error) {
 	defer RecoverPanic(&err)
+	rowMatcher := source.NewRowMatcher(ctx, d.GetMatcher())
 	c := &collector{
-		definition: d, read: read, onlyDemand: onlyDemand, matcher: d.GetMatcher(),
+		definition: d, read: read, onlyDemand: onlyDemand, rowMatcher: rowMatcher, matcher: rowMatcher.GetMatcher(),
 		reply:            Reply{Reply: iterator.Reply{Limit: read.Limit}, account: account},
 		maxRetainedBytes: account.LimitRetainedBytes(d.GetMaxRetainedBytes()),
 	}
@@ -134,6 +138,11 @@ func (c *collector) fetchRows(ctx context.Context) (err error) {
 }
 
 func (c *collector) addRow(row *source.Row) error {
+	err := c.collectRow(row)
+	return cmp.Or(c.rowMatcher.Err(), err)
+}
+
+func (c *collector) collectRow(row *source.Row) error {
 	reply := &c.reply
 	index := len(reply.Rows)
 	isFull := index > 0 && c.retainedBytes >= c.maxRetainedBytes || c.spareBytes >= maxSpareBytes
@@ -142,7 +151,7 @@ func (c *collector) addRow(row *source.Row) error {
 	}
 	c.scannedBytes += row.GetByteCount()
 	needsMatch := c.definition.needsMatches(c.read)
-	isMatch := needsMatch && !row.Excluded && (row.IsMatch || c.matcher == nil || c.matcher.Match(&row.Record))
+	isMatch := needsMatch && c.rowMatcher.Match(row)
 	if err := c.addScannedRow(row, isMatch); err != nil {
 		return err
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 type unlimitedAccount struct{}
@@ -36,23 +35,21 @@ func (c *cancellingConnector) FetchPage(_ context.Context, _ source.PageRequest,
 }
 
 func TestRegexOverALongRowEndsWithItsRequest(t *testing.T) {
-	knownbug.Run(t, "the regex reached the end of the row after the cancellation", func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		connector := &cancellingConnector{cancel: cancel}
-		_, err := connector.row.Parse([]byte(`{"id":"1","text":"` + strings.Repeat("wire fee, ", match.WindowBytes/4) + `zebra"}`))
-		require.NoError(t, err)
-		filter := query.NewFilter(query.Predicate{Field: "text", Type: query.Text, Operator: query.OpRegex, Value: `\w.*zebra$`})
-		definition := &Definition{Connector: connector}
-		definition.Capabilities.MaxRowBytes = len(connector.row.JSON)
-		definition.SetFilters(query.Filter{Kind: query.KindTrue}, filter, func() *match.Matcher { return match.Compile(filter) })
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	connector := &cancellingConnector{cancel: cancel}
+	_, err := connector.row.Parse([]byte(`{"id":"1","text":"` + strings.Repeat("wire fee, ", match.WindowBytes/4) + `zebra"}`))
+	require.NoError(t, err)
+	filter := query.NewFilter(query.Predicate{Field: "text", Type: query.Text, Operator: query.OpRegex, Value: `\w.*zebra$`})
+	definition := &Definition{Connector: connector}
+	definition.Capabilities.MaxRowBytes = len(connector.row.JSON)
+	definition.SetFilters(query.Filter{Kind: query.KindTrue}, filter, func() *match.Matcher { return match.Compile(filter) })
 
-		reply, err := definition.collectReply(ctx, unlimitedAccount{}, &iterator.Read{Limit: 1}, nil)
-		if err == nil && len(reply.Matches) > 0 {
-			t.Fatal("the regex reached the end of the row after the cancellation")
-		}
-		assert.ErrorIs(t, err, context.Canceled)
-	})
+	reply, err := definition.collectReply(ctx, unlimitedAccount{}, &iterator.Read{Limit: 1}, nil)
+	if err == nil && len(reply.Matches) > 0 {
+		t.Fatal("the regex reached the end of the row after the cancellation")
+	}
+	assert.ErrorIs(t, err, context.Canceled)
 }
 
 // fixedPageConnector yields rowCount rows with a text of textBytes.

@@ -29,10 +29,10 @@ func (c *compiler) buildMatcher(filter query.Filter, root node) *Matcher {
 	for _, field := range c.textFields {
 		field.buildIndexes()
 	}
-	return &Matcher{
-		filter: filter, root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons,
+	return &Matcher{program: &program{
+		slots: newSlots(), filter: filter, root: root, textFields: c.textFields, patternFieldCount: len(c.patternFields), comparisons: c.comparisons,
 		hasAddressCondition: c.hasAddressCondition, markupFields: c.markupFields, termList: c.termList,
-	}
+	}}
 }
 
 type compiler struct {
@@ -235,6 +235,9 @@ func (c *compiler) compilePredicates(predicates []*query.Predicate) node {
 
 func (c *compiler) compileKeywords(predicates []*query.Predicate) node {
 	compiled := &scalarNode{field: predicates[0].Field, test: newKeywordTest(predicates, &c.normalizer)}
+	if predicates[0].Operator == query.OpPattern {
+		compiled.extraPassCount = len(predicates) - 1
+	}
 	switch {
 	case compiled.field == query.UnsearchablePartsField:
 		compiled.test = ignoreMarks(compiled.test)

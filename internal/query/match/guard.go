@@ -18,17 +18,25 @@ type Memory interface {
 	Release(byteCount int)
 }
 
-// Guard makes the matching of long texts count against the memory of a request, and end with its context. Once it has
+// Guard makes the matching of long texts count against the memory of a request, take turns with other searches, and end with its context. Once it has
 // an error, the results are supersets that depend on the load, and must be discarded. It is not safe for concurrent
 // use. The nil Guard allows everything.
 type Guard struct {
-	// RecordProgress, unless nil, is called whenever another WindowBytes have been matched.
+	// RecordProgress, unless nil, is called whenever another WindowBytes or another sliceCost have been matched.
 	RecordProgress func()
+	// BeginLongMatch, unless nil, is called before an evaluation first waits for a slot, and its result when that evaluation has ended.
+	BeginLongMatch func() (end func())
 
 	ctx            context.Context
 	memory         Memory
 	err            error
 	uncheckedBytes int
+	uncheckedCost  int
+
+	// The remaining fields belong to the evaluation in progress. hasSlots is true if it holds one of searchSlots and one of processSlots.
+	searchSlots  chan struct{}
+	hasSlots     bool
+	endLongMatch func()
 }
 
 // NewGuard returns a Guard for the texts of one row.
@@ -48,21 +56,28 @@ func (g *Guard) admitBytes(byteCount int) bool {
 		return true
 	}
 	if g.uncheckedBytes += byteCount; g.uncheckedBytes >= WindowBytes && g.err == nil {
-		if g.uncheckedBytes, g.err = 0, g.ctx.Err(); g.RecordProgress != nil {
-			g.RecordProgress()
-		}
+		g.uncheckedBytes = 0
+		g.checkContext()
 	}
 	return g.err == nil
+}
+
+func (g *Guard) checkContext() {
+	if g.err = g.ctx.Err(); g.RecordProgress != nil {
+		g.RecordProgress()
+	}
 }
 
 // guardedReader ends once its guard has an error.
 type guardedReader struct {
 	text  *bytes.Reader
 	guard *Guard
+	// byteCost is the cost of reading one byte.
+	byteCost int
 }
 
 func (r guardedReader) ReadRune() (character rune, byteCount int, err error) {
-	if character, byteCount, err = r.text.ReadRune(); !r.guard.admitBytes(byteCount) {
+	if character, byteCount, err = r.text.ReadRune(); !r.guard.admitWork(byteCount * r.byteCost) {
 		return 0, 0, r.guard.err
 	}
 	return character, byteCount, err

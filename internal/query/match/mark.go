@@ -42,19 +42,22 @@ func (m *Matcher) MarkUnreadable(row *record.Record) {
 	if readings != nil && !m.keepsReadings {
 		row.Members = slices.DeleteFunc(row.Members, func(member record.Member) bool { return string(member.Name) == query.ReadingsMember })
 	}
+	if marks := m.listMarks(row, readings); len(marks) > 0 {
+		addMarks(row, marks)
+	}
+}
+
+func (m *Matcher) listMarks(row *record.Record, readings Readings) (marks []string) {
 	state := m.startEvaluation(row, readings)
+	defer state.release()
 	m.startExactPass(state)
-	var marks []string
 	for _, comparison := range m.comparisons {
 		marks = appendMarks(marks, comparison, state)
 	}
 	if state.readings != nil || m.hasAddressCondition {
 		marks = appendMarks(marks, m.root, state)
 	}
-	state.release()
-	if len(marks) > 0 {
-		addMarks(row, marks)
-	}
+	return marks
 }
 
 // IsMarkedPossible reports whether a delivered row may not match its query.

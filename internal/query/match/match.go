@@ -16,8 +16,23 @@ import (
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
-// Matcher is a compiled filter. It is safe for concurrent use.
+// Matcher is a compiled filter. It is safe for concurrent use, unless it comes from WithGuard.
 type Matcher struct {
+	*program
+	guard *Guard
+}
+
+// WithGuard returns a matcher that evaluates the filter of m under guard. m may be nil.
+func (m *Matcher) WithGuard(guard *Guard) *Matcher {
+	if m == nil {
+		return nil
+	}
+	return &Matcher{program: m.program, guard: guard}
+}
+
+// program is the part of a Matcher that the streams of a search share.
+type program struct {
+	slots             chan struct{}
 	filter            query.Filter
 	root              node
 	textFields        []*textField
@@ -63,6 +78,7 @@ type node interface {
 // evaluation is the state of one call of Match.
 type evaluation struct {
 	row     record.Record
+	guard   *Guard
 	isExact bool
 	// textStates is indexed like Matcher.textFields.
 	textStates       []textState
@@ -108,19 +124,20 @@ func (m *Matcher) Evaluate(row *record.Record) Result {
 
 func (m *Matcher) evaluateValues(row *record.Record, readings Readings) truthValue {
 	state := m.startEvaluation(row, readings)
+	defer state.release()
 	result := m.root.evaluate(state)
 	if result == truthUnknown {
 		m.startExactPass(state)
 		result = m.root.evaluate(state)
 	}
-	state.release()
 	return result
 }
 
 // startEvaluation returns the state of the first pass. The caller releases it.
 func (m *Matcher) startEvaluation(row *record.Record, readings Readings) *evaluation {
 	state, _ := evaluationPool.Get().(*evaluation)
-	state.row.ID = row.ID
+	state.row.ID, state.guard = row.ID, m.guard
+	m.guard.beginEvaluation(m.slots)
 	state.row.Members, readings = m.renderMarkup(row.Members, readings, &state.normalizer)
 	state.isExact = false
 	if len(readings) > 0 {
@@ -147,6 +164,8 @@ func (m *Matcher) startExactPass(state *evaluation) {
 }
 
 func (e *evaluation) release() {
+	e.guard.endEvaluation()
+	e.guard = nil
 	e.row.ID = nil
 	e.row.Members = nil
 	e.readings = nil

@@ -54,6 +54,8 @@ type fieldPredicates struct {
 	predicates []query.Filter
 	// regexIndexes lists the predicates that are a query.OpRegex.
 	regexIndexes []int
+	// regexSlots is the program.slots of their search in whole values.
+	regexSlots chan struct{}
 
 	compileOnce sync.Once
 	// plainMatcher is markupMatcher without the rendering of markup.
@@ -67,7 +69,7 @@ func selectPredicates(field string, filter query.Filter, includesNegated bool) *
 		includesNegated bool
 	}
 	return query.Memoize(filter, key{field, includesNegated}, func() *fieldPredicates {
-		selected := &fieldPredicates{field: field, predicates: appendPredicates(nil, filter, field, includesNegated)}
+		selected := &fieldPredicates{field: field, predicates: appendPredicates(nil, filter, field, includesNegated), regexSlots: newSlots()}
 		for index, leaf := range selected.predicates {
 			if leaf.Predicate.Operator == query.OpRegex {
 				selected.regexIndexes = append(selected.regexIndexes, index)
@@ -111,7 +113,7 @@ func appendPredicates(predicates []query.Filter, filter query.Filter, field stri
 func (f *PassageFinder) HasMatch(text reading.Text, findAlternatives func(string) []reading.Alternative) bool {
 	f.alternativeCount, f.exceedsLimit = 0, false
 	for _, index := range f.regexIndexes {
-		if findRegexMatch(f.Guard, f.predicates[index].Predicate, text.Value) != nil {
+		if f.findRegexMatch(f.Guard, f.predicates[index].Predicate, text.Value) != nil {
 			return true
 		}
 	}
@@ -219,7 +221,7 @@ func (f *PassageFinder) evaluatePredicates(text reading.Text) []truthValue {
 	if len(text.Alternatives) > 0 {
 		readings = Readings{f.field: {Passages: []reading.Text{text}}}
 	}
-	state := f.getMatcher().startEvaluation(&row, readings)
+	state := f.getMatcher().WithGuard(f.Guard).startEvaluation(&row, readings)
 	defer state.release()
 	f.matcher.startExactPass(state)
 	operands, _ := f.matcher.root.(orNode)

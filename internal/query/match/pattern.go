@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/query"
 )
+
+// maxUncompactedSpanCount spans are too few for their duplicates to matter.
+const maxUncompactedSpanCount = 4096
 
 // patternState caches the words of one textForm for the row of an evaluation.
 type patternState struct {
@@ -60,7 +64,7 @@ func compileTextPattern(pattern *query.Pattern, ignoresAccents bool, buffers *no
 }
 
 func (n *patternNode) evaluate(state *evaluation) truthValue {
-	if !state.isExact {
+	if !state.isExact || state.guard.Err() != nil {
 		return truthUnknown
 	}
 	cached := &state.patternStates[n.stateIndex]
@@ -69,15 +73,12 @@ func (n *patternNode) evaluate(state *evaluation) truthValue {
 	}
 	start := 0
 	for _, end := range cached.ends {
-		if n.root.occursIn(cached.words[start:end]) {
+		if n.root.occursIn(state.guard, cached.words[start:end]) {
 			return truthTrue
 		}
 		start = end
 	}
-	if state.readings != nil {
-		return n.evaluateReadings(state)
-	}
-	return truthFalse
+	return toPossibility(state.readings != nil && n.evaluateReadings(state) == truthUnknown || state.guard.Err() != nil)
 }
 
 func (s *patternState) loadWords(state *evaluation, form textForm) {
@@ -108,7 +109,10 @@ func replaceSharpS(text []byte) []byte {
 	return nil
 }
 
-func (p *textPattern) occursIn(words []byte) (occurs bool) {
+func (p *textPattern) occursIn(guard *Guard, words []byte) (occurs bool) {
+	if !guard.admitWork(len(words)) {
+		return false
+	}
 	switch p.kind {
 	case query.PatternTerm:
 		p.glob.findMatches(words, func(int, int) bool {
@@ -117,15 +121,19 @@ func (p *textPattern) occursIn(words []byte) (occurs bool) {
 		})
 		return occurs
 	case query.PatternOr:
-		return slices.ContainsFunc(p.operands, func(operand *textPattern) bool { return operand.occursIn(words) })
+		return slices.ContainsFunc(p.operands, func(operand *textPattern) bool { return operand.occursIn(guard, words) })
 	default:
-		return len(p.appendSpans(nil, words)) > 0
+		return len(p.appendSpans(guard, nil, words)) > 0
 	}
 }
 
 // appendSpans appends the matches of p. Those of a proximity are the matches of each operand that have a match of the
 // other within the distance, so that in a NEAR/5 b NEAR/5 c the c may be near either.
-func (p *textPattern) appendSpans(spans []span, words []byte) []span {
+func (p *textPattern) appendSpans(guard *Guard, spans []span, words []byte) []span {
+	if !guard.admitWork(len(words)) {
+		return spans
+	}
+	start := len(spans)
 	switch p.kind {
 	case query.PatternTerm:
 		counted, wordCount := 0, 0
@@ -135,31 +143,44 @@ func (p *textPattern) appendSpans(spans []span, words []byte) []span {
 			return true
 		})
 	case query.PatternOr:
+		distinctCount := 0
 		for _, operand := range p.operands {
-			spans = operand.appendSpans(spans, words)
+			if spans = operand.appendSpans(guard, spans, words); len(spans)-start > 2*distinctCount+maxUncompactedSpanCount {
+				spans = compactSpans(spans, start)
+				distinctCount = len(spans) - start
+			}
 		}
 	case query.PatternSequence:
-		matches := p.operands[0].appendSpans(nil, words)
+		matches := p.operands[0].appendSpans(guard, nil, words)
 		for index := 1; index < len(p.operands) && len(matches) > 0; index++ {
-			matches = joinAdjacentSpans(matches, p.operands[index].appendSpans(nil, words))
+			matches = joinAdjacentSpans(matches, p.operands[index].appendSpans(guard, nil, words))
 		}
 		spans = append(spans, matches...)
 	case query.PatternChain:
 		spans = append(spans, chainSearch[span]{
-			listSpans: func(link *textPattern) []span { return link.appendSpans(nil, words) },
+			listSpans: func(link *textPattern) []span { return link.appendSpans(guard, nil, words) },
 			selectNeighbors: func(candidates, partners []span, distance int, isAfter bool) []span {
 				return appendNearSpans(nil, candidates, partners, distance, !isAfter, isAfter)
 			},
 		}.findSpans(p)...)
 	default:
-		if left := p.operands[0].appendSpans(nil, words); len(left) > 0 {
-			right := p.operands[1].appendSpans(nil, words)
+		if left := p.operands[0].appendSpans(guard, nil, words); len(left) > 0 {
+			right := p.operands[1].appendSpans(guard, nil, words)
 			isUnordered := p.kind == query.PatternNear
 			spans = appendNearSpans(spans, left, right, p.distance, isUnordered, true)
 			spans = appendNearSpans(spans, right, left, p.distance, true, isUnordered)
 		}
+		if len(spans)-start > maxUncompactedSpanCount {
+			spans = compactSpans(spans, start)
+		}
 	}
 	return spans
+}
+
+// compactSpans removes the duplicates in spans[start:]. Otherwise the memory would be the product of the words and the operands that match them.
+func compactSpans(spans []span, start int) []span {
+	slices.SortFunc(spans[start:], func(a, b span) int { return cmp.Or(a.first-b.first, a.last-b.last) })
+	return spans[:start+len(slices.Compact(spans[start:]))]
 }
 
 // joinAdjacentSpans returns the distinct spans that consist of one of heads and, directly after it, one of tails.

@@ -161,7 +161,7 @@ func TestPatternImpliesItsWords(t *testing.T) {
 		characters[random.IntN(len(characters))] = []rune{'*', '?'}[seed%2]
 		pattern := query.Pattern{Text: string(characters[random.IntN(len(characters)):])}
 		form := textForm{ignoresAccents: seed%4 < 2}
-		if compileTextPattern(&pattern, form.ignoresAccents, &buffers).occursIn(form.splitWords([]byte(text), &buffers)) {
+		if compileTextPattern(&pattern, form.ignoresAccents, &buffers).occursIn(nil, form.splitWords([]byte(text), &buffers)) {
 			words := pattern.Relax(query.Predicate{Field: "text", Type: query.Text, IgnoresAccents: form.ignoresAccents})
 			require.True(t, Compile(words).Match(parseRow(t, `"text":`+encodeString(text, 0))), "seed %d: %+q on %+q", seed, pattern.Text, text)
 		}

@@ -215,7 +215,10 @@ func (r FieldReadings) isEmpty() bool { return len(r.Passages) == 0 && !r.IsUnkn
 
 // evaluateReadings returns the value of n for a row whose field does not have its pattern.
 func (n *patternNode) evaluateReadings(state *evaluation) truthValue {
-	hasMatch := func(graph *lattice) bool { return len(n.root.listLatticeSpans(graph)) > 0 }
+	const edgeCost = 16
+	hasMatch := func(graph *lattice) bool {
+		return state.guard.admitWork(len(graph.edges)*edgeCost) && len(n.root.listLatticeSpans(graph)) > 0
+	}
 	return toPossibility(state.readings.readings[n.form.name].IsUnknown ||
 		slices.ContainsFunc(state.readings.getLattices(n.form, &state.normalizer), hasMatch))
 }

@@ -21,6 +21,8 @@ const (
 	// maxPossibleRegexWordCount is the longest match through another reading that is sure to be found across two windows.
 	maxPossibleRegexWordCount = 100
 	maxCachedRegexCount       = 1024
+	// maxUninterruptedRegexCost covers every text for which package regexp can use its faster, backtracking matcher.
+	maxUninterruptedRegexCost = sliceCost
 )
 
 // regex is a compiled query.OpRegex. Package regexp reads about 20 MB/s, so two tests at memory speed select what it reads.
@@ -129,14 +131,9 @@ func findRequiredLiteral(parsed *syntax.Regexp) (longest string) {
 	return longest
 }
 
-// findMatch returns the offsets of the start and the end of a match in text, or nil. It overwrites buffer.
-func (r *regex) findMatch(text []byte, buffer *[]byte) []int {
-	return r.findGuardedMatch(nil, text, buffer)
-}
-
-// findGuardedMatch is findMatch under guard.
+// findGuardedMatch returns the offsets of the start and the end of a match in text, or nil, as it does once guard has an error. It overwrites buffer.
 func (r *regex) findGuardedMatch(guard *Guard, text []byte, buffer *[]byte) []int {
-	if !r.mayContainLiteral(text, buffer) {
+	if !guard.admitWork(len(text)) || !r.mayContainLiteral(text, buffer) {
 		return nil
 	}
 	if r.minLength == 0 {
@@ -163,10 +160,10 @@ func (r *regex) findGuardedMatch(guard *Guard, text []byte, buffer *[]byte) []in
 
 // findIndex reads a long text through a reader, since package regexp cannot be interrupted otherwise.
 func (r *regex) findIndex(guard *Guard, text []byte) []int {
-	switch {
-	case guard != nil && len(text) > WindowBytes:
-		return r.expression.FindReaderIndex(guardedReader{bytes.NewReader(text), guard})
-	case guard.admitBytes(len(text)):
+	switch cost := len(text) * len(r.program.Inst); {
+	case guard != nil && cost > maxUninterruptedRegexCost:
+		return r.expression.FindReaderIndex(guardedReader{bytes.NewReader(text), guard, len(r.program.Inst)})
+	case guard.admitWork(cost):
 		return r.expression.FindIndex(text)
 	default:
 		return nil
@@ -214,7 +211,7 @@ type regexNode struct {
 }
 
 func (n *regexNode) evaluate(state *evaluation) truthValue {
-	if !state.isExact {
+	if !state.isExact || state.guard.Err() != nil {
 		return truthUnknown
 	}
 	var readings FieldReadings
@@ -225,7 +222,7 @@ func (n *regexNode) evaluate(state *evaluation) truthValue {
 	state.visitTexts(n.field, func(text []byte) {
 		switch {
 		case result == truthTrue:
-		case !isAbsent && n.regex.findMatch(text, &state.scratch) != nil:
+		case !isAbsent && n.regex.findGuardedMatch(state.guard, text, &state.scratch) != nil:
 			result = truthTrue
 		case result == truthFalse && !isASCII(text) && n.matchesNormalized(text, state):
 			result = truthUnknown
@@ -235,9 +232,9 @@ func (n *regexNode) evaluate(state *evaluation) truthValue {
 		return truthTrue
 	}
 	return toPossibility(result == truthUnknown || readings.IsUnknown || slices.ContainsFunc(readings.Passages, func(passage reading.Text) bool {
-		return n.regex.findMatch([]byte(passage.Value), &state.scratch) != nil ||
-			len(passage.Alternatives) > 0 && matchAnyReading(n.regex.program, passage)
-	}))
+		return n.regex.findGuardedMatch(state.guard, []byte(passage.Value), &state.scratch) != nil ||
+			len(passage.Alternatives) > 0 && state.guard.admitWork(len(passage.Value)*len(n.regex.program.Inst)) && matchAnyReading(n.regex.program, passage)
+	}) || state.guard.Err() != nil)
 }
 
 // matchesNormalized reports whether text has a match once it is in NFC, has only ASCII spaces and lacks invisible characters.
@@ -254,14 +251,16 @@ func (n *regexNode) matchesNormalized(text []byte, state *evaluation) bool {
 			return character
 		}
 	}, norm.NFC.Bytes(text))
-	return !bytes.Equal(normalized, text) && n.regex.findMatch(normalized, &state.scratch) != nil
+	return !bytes.Equal(normalized, text) && n.regex.findGuardedMatch(state.guard, normalized, &state.scratch) != nil
 }
 
 // findRegexMatch returns the bounds of a match in text of predicate, a query.OpRegex, or nil.
-func findRegexMatch(guard *Guard, predicate *query.Predicate, text string) []int {
-	if !guard.admitBytes(len(text)) {
+func (p *fieldPredicates) findRegexMatch(guard *Guard, predicate *query.Predicate, text string) []int {
+	if guard.Err() != nil {
 		return nil
 	}
+	guard.beginEvaluation(p.regexSlots)
+	defer guard.endEvaluation()
 	return getRegex(predicate.Value).findGuardedMatch(guard, []byte(text), new([]byte))
 }
 
@@ -270,12 +269,12 @@ func findRegexMatch(guard *Guard, predicate *query.Predicate, text string) []int
 func (f *PassageFinder) listRegexPassages(values []string, mayCut bool) (passages []string) {
 	for _, index := range f.regexIndexes {
 		for _, value := range values {
-			bounds := findRegexMatch(f.Guard, f.predicates[index].Predicate, value)
+			bounds := f.findRegexMatch(f.Guard, f.predicates[index].Predicate, value)
 			if bounds == nil {
 				continue
 			}
 			if mayCut {
-				value = cutRegexPassage(f.Guard, f.predicates[index].Predicate, value, bounds)
+				value = f.cutRegexPassage(f.predicates[index].Predicate, value, bounds)
 			}
 			passages, f.isFound[index] = append(passages, value), true
 			break
@@ -286,12 +285,12 @@ func (f *PassageFinder) listRegexPassages(values []string, mayCut bool) (passage
 
 // cutRegexPassage returns a part of value that predicate matches, given the bounds of a match. A long match, as that of .*word.*, gives
 // way to the first short part of it that matches too.
-func cutRegexPassage(guard *Guard, predicate *query.Predicate, value string, bounds []int) string {
+func (f *PassageFinder) cutRegexPassage(predicate *query.Predicate, value string, bounds []int) string {
 	cut := func(start, end int) string {
 		return value[FindWordBoundary(value, max(start, 0)):FindWordBoundary(value, end)]
 	}
 	for start := bounds[0]; bounds[1]-bounds[0] > 2*PassageBytes && start < bounds[1]; start += PassageBytes {
-		if passage := cut(start, start+2*PassageBytes); findRegexMatch(guard, predicate, passage) != nil {
+		if passage := cut(start, start+2*PassageBytes); f.findRegexMatch(f.Guard, predicate, passage) != nil {
 			return passage
 		}
 	}

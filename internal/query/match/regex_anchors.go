@@ -22,7 +22,7 @@ func (r *Readings) AddAbsentPatterns(guard *Guard, field string, values []string
 	selected := selectPredicates(field, filter, true)
 	for _, index := range selected.regexIndexes {
 		predicate := selected.predicates[index].Predicate
-		if hasAnchor(predicate) && !slices.ContainsFunc(values, func(value string) bool { return findRegexMatch(guard, predicate, value) != nil }) {
+		if hasAnchor(predicate) && !slices.ContainsFunc(values, func(value string) bool { return selected.findRegexMatch(guard, predicate, value) != nil }) {
 			r.Add(Readings{field: {AbsentPatterns: []string{predicate.Value}}})
 		}
 	}

@@ -46,7 +46,9 @@ func TestRegexOverALongTextEndsWithItsContext(t *testing.T) {
 func TestGuardChangesNoMatchOfARegex(t *testing.T) {
 	text := "é\xff" + strings.Repeat("wire fée, ", WindowBytes/10+1) + "\nZebra 42"
 	for _, pattern := range []string{`(?:\w+\W+){0,2}zebra`, `^.{3}`, `(?s).\b\d+$`, `(?m)^z.*`, `(?s)^wire.*`, `(?s)f.e\B.*`} {
-		expected := getRegex(pattern).findMatch([]byte(text), new([]byte))
-		assert.Equal(t, expected, getRegex(pattern).findGuardedMatch(NewGuard(t.Context(), nil), []byte(text), new([]byte)), pattern)
+		expected := getRegex(pattern).findGuardedMatch(nil, []byte(text), new([]byte))
+		finder := NewPassageFinder("text", query.NewConstant(true), true)
+		finder.Guard = NewGuard(t.Context(), nil)
+		assert.Equal(t, expected, finder.findRegexMatch(finder.Guard, &query.Predicate{Value: pattern}, text), pattern)
 	}
 }

@@ -35,7 +35,7 @@ func TestRegexPrefiltersLoseNoMatch(t *testing.T) {
 		reference := regexp.MustCompile("(?i)" + pattern)
 		for range 20 {
 			text := generateRegexText(random, 16)
-			isMatch := getRegex(pattern).findMatch([]byte(text), new([]byte)) != nil
+			isMatch := getRegex(pattern).findGuardedMatch(nil, []byte(text), new([]byte)) != nil
 			require.Equal(t, reference.MatchString(text), isMatch, "%q in %q", pattern, text)
 			if isMatch {
 				matchCount++

@@ -12,6 +12,13 @@ import (
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
+const (
+	// maxUnguardedScalarBytes keeps the tests of ordinary values from queueing for a slot.
+	maxUnguardedScalarBytes = 4 << 10
+	// scalarByteCost is the cost of unquoting, folding and testing one byte, in the unit of sliceCost.
+	scalarByteCost = 2
+)
+
 // scalarTest tests the text of one string, number or boolean, whatever its JSON type: sources quote large numbers,
 // and send identifiers and flags unquoted.
 type scalarTest func(text []byte, buffers *normalizer) truthValue
@@ -24,6 +31,8 @@ type scalarNode struct {
 	isAddressCondition  bool
 	// unknownCause replaces causeUnreadableValue in a mark.
 	unknownCause string
+	// extraPassCount is the number of times that test reads a text after the first.
+	extraPassCount int
 }
 
 func (n *scalarNode) evaluate(state *evaluation) truthValue {
@@ -52,8 +61,11 @@ func GetUnparsedValues(row *record.Record) map[string]json.RawMessage {
 }
 
 func (n *scalarNode) testValue(value []byte, state *evaluation) truthValue {
-	result := truthFalse
+	result, isCostly := truthFalse, len(value)*(1+n.extraPassCount) > maxUnguardedScalarBytes
 	for scalar := range record.IterateScalars(value) {
+		if isCostly && !state.guard.admitWork(len(scalar)*(1+n.extraPassCount)*scalarByteCost) {
+			return truthUnknown
+		}
 		result = max(result, n.test(state.normalizer.unquoteScalar(scalar), &state.normalizer))
 		if result == truthTrue {
 			break

@@ -65,7 +65,7 @@ func (m *Matcher) listRowTerms(row *record.Record, withheldNames []string) []int
 	if len(withheldNames) > 0 {
 		terms = Compile(m.termList.filter.MapListedTerms(func(listed query.Filter) query.Filter {
 			return listed.AssumeValues(func(name string) bool { return slices.Contains(withheldNames, name) }, true)
-		}))
+		})).WithGuard(m.guard)
 	}
 	indexes, rowTime := terms.appendTermIndexes(nil, row), row.GetValue("time")
 	for otherTime := range record.IterateScalars(row.GetValue(query.TimesMember)) {

@@ -41,7 +41,7 @@ func (m *Matcher) ListUnreadReasons(row *record.Record) (reasons []string) {
 		bestCase := m.filter.AssumeAnyValue(isUnreadTime, true).AssumeValues(isUnread, true)
 		cached, _ = m.bestCaseMatchers.LoadOrStore(key, Compile(bestCase))
 	}
-	if bestCase, _ := cached.(*Matcher); !bestCase.Match(row) {
+	if bestCase, _ := cached.(*Matcher); !bestCase.WithGuard(m.guard).Match(row) {
 		return nil
 	}
 	return reasons

@@ -23,5 +23,5 @@ func ListUnsearchedFields(row *record.Record) []string {
 func (m *Matcher) dependsOnWithheldValues(row *record.Record, readings Readings, result truthValue) bool {
 	names := ListUnsearchedFields(row)
 	isPartial := func(name string) bool { return slices.Contains(names, name) }
-	return len(names) > 0 && Compile(m.filter.AssumeValues(isPartial, result == truthFalse)).evaluateValues(row, readings) != result
+	return len(names) > 0 && Compile(m.filter.AssumeValues(isPartial, result == truthFalse)).WithGuard(m.guard).evaluateValues(row, readings) != result
 }

@@ -54,7 +54,7 @@ func BenchmarkExcludedRow(b *testing.B) {
 	var row source.Row
 	_, err := row.Parse([]byte(formatRow(1)))
 	require.NoError(b, err)
-	encoder := rowEncoder{matcher: match.Compile(zebraFilter), positionFields: []string{source.TimeField}}
+	encoder := rowEncoder{matcher: source.NewRowMatcher(b.Context(), match.Compile(zebraFilter)), positionFields: []string{source.TimeField}}
 	decoder := newRowDecoder(encoder.positionFields)
 	var chunk []byte
 	for b.Loop() {

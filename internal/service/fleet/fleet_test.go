@@ -83,7 +83,7 @@ func TestHopCarriesEveryField(t *testing.T) {
 	for field := range reflect.TypeFor[source.Row]().Fields() {
 		names = append(names, field.Name)
 	}
-	assert.Equal(t, []string{"ReplyStreamFormat", "Memory", "IsUnverified", "Record", "Cursor", "Locator", "Excluded", "IsMatch", "OmittedBytes", "MayRepeat"}, names)
+	assert.Equal(t, []string{"ReplyStreamFormat", "Memory", "IsUnverified", "Record", "Cursor", "Locator", "Excluded", "IsMatch", "OmittedBytes", "MayRepeat", "ReleaseParser"}, names)
 }
 
 func TestOptionalInterfacesCrossTheHop(t *testing.T) {

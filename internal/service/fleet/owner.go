@@ -7,6 +7,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
+	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
@@ -72,11 +73,11 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 // Its attempts run concurrently. Each buffers up to chunkBytes, so a hedge or a retry can replace it unseen until
 // then. The first to fill a chunk or to succeed becomes the sender, and only its rows leave the node.
 type rowReply struct {
-	source    *Source
-	exchange  *link.Exchange
-	operation *operation
-	encoder   rowEncoder
-	footprint *replyFootprint
+	source     *Source
+	exchange   *link.Exchange
+	operation  *operation
+	getMatcher func() *match.Matcher
+	footprint  *replyFootprint
 	// cancel receives the failure of the sender, which no other attempt can repair.
 	cancel context.CancelCauseFunc
 
@@ -91,6 +92,7 @@ type attempt struct {
 	reply   *rowReply
 	monitor source.Monitor
 	memory  memoryAccount
+	encoder rowEncoder
 	// chunk is nil before the first row, so that a request that waits holds no buffer.
 	chunk             *link.Buffer
 	result            result
@@ -99,7 +101,7 @@ type attempt struct {
 
 func (r *rowReply) serve(ctx context.Context, call scheduler.Call) error {
 	s := r.source
-	r.encoder = rowEncoder{matcher: plan.CompileOnce(r.operation.Page.Residual)(), positionFields: s.positionFields}
+	r.getMatcher = plan.CompileOnce(r.operation.Page.Residual)
 	r.footprint = &s.smallFootprint
 	if call.ExpectedBytes >= scheduler.LargeReplyBytes {
 		r.footprint = &s.largeFootprint
@@ -165,6 +167,7 @@ func (r *rowReply) runAttempt(ctx context.Context) (*attempt, error) {
 
 func (a *attempt) fetchRows(ctx context.Context) (err error) {
 	defer a.memory.releaseAll()
+	a.encoder = rowEncoder{matcher: source.NewRowMatcher(ctx, a.reply.getMatcher()), positionFields: a.reply.source.positionFields}
 	var isUnverified bool
 	asked := *a.reply.operation
 	asked.Page.Memory = &a.memory
@@ -192,7 +195,10 @@ func (a *attempt) addRow(row *source.Row) error {
 		a.chunk.Bytes = slices.Grow(a.chunk.Bytes, neededBytes-len(a.chunk.Bytes))
 		a.largestChunkBytes = neededBytes
 	}
-	a.chunk.Bytes = a.reply.encoder.appendRow(a.chunk.Bytes, row)
+	a.chunk.Bytes = a.encoder.appendRow(a.chunk.Bytes, row)
+	if err := a.encoder.matcher.Err(); err != nil {
+		return err
+	}
 	if len(a.chunk.Bytes) >= chunkBytes {
 		a.sendChunk()
 		a.chunk.Bytes = a.chunk.Bytes[:0]

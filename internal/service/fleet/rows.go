@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/fedsearch/fedsearch/internal/base/structcodec"
-	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -24,12 +23,12 @@ const (
 // receives a twentieth of its bytes.
 type rowEncoder struct {
 	// matcher is nil if every row matches.
-	matcher        *match.Matcher
+	matcher        *source.RowMatcher
 	positionFields []string
 }
 
 func (e *rowEncoder) appendRow(chunk []byte, row *source.Row) []byte {
-	isMatch := !row.Excluded && (row.IsMatch || e.matcher == nil || e.matcher.Match(&row.Record))
+	isMatch := e.matcher.Match(row)
 	var flags byte
 	if !isMatch {
 		flags |= flagExcluded
@@ -42,7 +41,7 @@ func (e *rowEncoder) appendRow(chunk []byte, row *source.Row) []byte {
 	}
 	var reason source.UnreadReason
 	if !isMatch && row.MayBeUnread() {
-		reason, flags = row.FindUnreadReason(e.matcher), flags|flagUnread
+		reason, flags = row.FindUnreadReason(e.matcher.GetMatcher()), flags|flagUnread
 	}
 	chunk = appendString(append(chunk, flags), row.Cursor)
 	if isMatch {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -26,19 +27,19 @@ func (r *locatorReader) Next(ctx context.Context, _ iterator.Demand) (*iterator.
 	request.Locators, request.Memory = r.locators, r.transport
 	return execute(ctx, r.transport, r.transport.call, func(ctx context.Context) (_ *iterator.Batch, err error) {
 		defer stream.RecoverPanic(&err)
-		batch, matcher := &iterator.Batch{IsLast: true, Resumer: iterator.Checkpoints{}}, r.definition.GetMatcher()
+		batch, matcher := &iterator.Batch{IsLast: true, Resumer: iterator.Checkpoints{}}, source.NewRowMatcher(ctx, r.definition.GetMatcher())
 		_, err = r.definition.Connector.FetchPage(ctx, request, func(row *source.Row) error {
 			batch.RowCount++
 			switch {
 			case batch.RowCount > len(r.locators):
 				return source.Errorf(api.SourceOverlongPage, "a reply has more rows than its %d locators", len(r.locators))
-			case row.Excluded || matcher != nil && !matcher.Match(&row.Record):
+			case !matcher.Match(row):
 				return nil
 			}
-			copied, err := r.transport.copyRow(row, matcher, r.definition.Capabilities.MaxRowBytes)
+			copied, err := r.transport.copyRow(row, matcher.GetMatcher(), r.definition.Capabilities.MaxRowBytes)
 			copied.Index = batch.RowCount - 1
 			batch.Matches = append(batch.Matches, copied)
-			return err
+			return cmp.Or(matcher.Err(), err)
 		})
 		return batch, err
 	})

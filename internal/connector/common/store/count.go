@@ -24,7 +24,7 @@ const (
 // whole stream the count is exact; otherwise the source's own count is scaled by the share of matches in the sample. It
 // returns errors.ErrUnsupported in place of an estimate that no match supports.
 func CountMatches(ctx context.Context, connector source.Connector, pushed, residual query.Filter) (api.HitCount, error) {
-	matcher, maxPageSize := match.Compile(residual), connector.Capabilities().MaxPageSize
+	matcher, maxPageSize := source.NewRowMatcher(ctx, match.Compile(residual)), connector.Capabilities().MaxPageSize
 	request := source.PageRequest{Filter: pushed, Residual: residual, Order: source.OrderSource, Limit: min(firstSampleRows, maxPageSize)}
 	var rowCount, matchCount, byteCount int
 	for requestCount := 0; requestCount < maxSampleRequests && request.Limit > 0; requestCount++ {
@@ -32,10 +32,10 @@ func CountMatches(ctx context.Context, connector source.Connector, pushed, resid
 		request.Cursor, err = connector.FetchPage(ctx, request, func(row *source.Row) error {
 			rowCount++
 			byteCount += len(row.JSON)
-			if !row.Excluded && matcher.Match(&row.Record) {
+			if matcher.Match(row) {
 				matchCount++
 			}
-			return nil
+			return matcher.Err()
 		})
 		if err != nil || !request.Cursor.Valid {
 			return api.HitCount{Count: int64(matchCount), Exact: true}, err

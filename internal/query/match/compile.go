@@ -37,7 +37,7 @@ func (c *compiler) buildMatcher(filter query.Filter, root node) *Matcher {
 
 type compiler struct {
 	textFields          []*textField
-	patternFields       []textForm
+	patternFields       []*globSet
 	comparisons         []*scalarNode
 	normalizer          normalizer
 	hasAddressCondition bool
@@ -253,12 +253,14 @@ func (c *compiler) compileKeywords(predicates []*query.Predicate) node {
 
 func (c *compiler) compilePattern(predicate *query.Predicate) node {
 	form := newTextForm(predicate)
-	index := slices.Index(c.patternFields, form)
+	index := slices.IndexFunc(c.patternFields, func(globs *globSet) bool { return globs.form == form })
 	if index < 0 {
 		index = len(c.patternFields)
-		c.patternFields = append(c.patternFields, form)
+		c.patternFields = append(c.patternFields, &globSet{form: form})
 	}
-	return &patternNode{form: form, stateIndex: index, root: compileTextPattern(predicate.Pattern, form.ignoresAccents, &c.normalizer)}
+	root := compileTextPattern(predicate.Pattern, form.ignoresAccents, &c.normalizer)
+	c.patternFields[index].addTerms(root)
+	return &patternNode{form: form, stateIndex: index, root: root, globs: c.patternFields[index]}
 }
 
 func (c *compiler) getTextField(predicate *query.Predicate) *textField {

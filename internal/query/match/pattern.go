@@ -28,6 +28,7 @@ type patternNode struct {
 	// stateIndex is the field's index in evaluation.patternStates.
 	stateIndex int
 	root       *textPattern
+	globs      *globSet
 }
 
 // textPattern is a compiled query.Pattern.
@@ -36,6 +37,8 @@ type textPattern struct {
 	glob     *glob
 	operands []*textPattern
 	distance int
+	// termID is the index of a term in its globSet.
+	termID int
 	// trie holds glob. It is built for the first row that has readings.
 	trieOnce sync.Once
 	trie     termTrie

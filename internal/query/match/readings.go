@@ -171,10 +171,14 @@ type readingState struct {
 	latticesByForm map[textForm][]*lattice
 	// hitsByField is indexed by needle id.
 	hitsByField map[*textField][]bool
+	// hitsByGlobSet is indexed by textPattern.termID.
+	hitsByGlobSet map[*globSet][]bool
 }
 
 func newReadingState(readings Readings) *readingState {
-	return &readingState{readings: readings, latticesByForm: map[textForm][]*lattice{}, hitsByField: map[*textField][]bool{}}
+	return &readingState{
+		readings: readings, latticesByForm: map[textForm][]*lattice{}, hitsByField: map[*textField][]bool{}, hitsByGlobSet: map[*globSet][]bool{},
+	}
 }
 
 func (s *readingState) getLattices(form textForm, buffers *normalizer) []*lattice {
@@ -215,11 +219,10 @@ func (r FieldReadings) isEmpty() bool { return len(r.Passages) == 0 && !r.IsUnkn
 
 // evaluateReadings returns the value of n for a row whose field does not have its pattern.
 func (n *patternNode) evaluateReadings(state *evaluation) truthValue {
-	const edgeCost = 16
 	hasMatch := func(graph *lattice) bool {
-		return state.guard.admitWork(len(graph.edges)*edgeCost) && len(n.root.listLatticeSpans(graph)) > 0
+		return state.guard.admitWork(len(graph.labels)*latticeByteCost) && len(n.root.listLatticeSpans(graph)) > 0
 	}
-	return toPossibility(state.readings.readings[n.form.name].IsUnknown ||
+	return toPossibility(state.readings.readings[n.form.name].IsUnknown || n.root.hasRequiredTerms(n.globs.getReadingHits(state)) &&
 		slices.ContainsFunc(state.readings.getLattices(n.form, &state.normalizer), hasMatch))
 }
 

@@ -2,6 +2,7 @@ package match
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -92,4 +94,21 @@ func TestOperandsThatMatchTheSameWordsAddNoSpans(t *testing.T) {
 		assert.GreaterOrEqual(t, spanCount, wordCount)
 		assert.LessOrEqual(t, spanCount, 3*wordCount)
 	}
+}
+
+func TestWildcardsShareOnePassOverTheReadings(t *testing.T) {
+	text := reading.Text{Value: strings.Repeat("wire fee ", 2000), Alternatives: []reading.Alternative{{Start: 4, End: 5}}}
+	countSlices := func(termCount int) (sliceCount int) {
+		terms := []string{"text:*refee"}
+		for index := range termCount - 1 {
+			terms = append(terms, fmt.Sprintf("text:*zz%d", index))
+		}
+		guard, filter := NewGuard(t.Context(), nil), compileCostlyQuery(t, strings.Join(terms, " OR ")).filter
+		guard.RecordProgress = func() { sliceCount++ }
+		var readings Readings
+		readings.AddGuardedTexts(guard, "text", []reading.Text{text}, nil, filter)
+		assert.Len(t, readings["text"].Passages, 1)
+		return sliceCount
+	}
+	assert.Less(t, countSlices(100), countSlices(1)+20)
 }

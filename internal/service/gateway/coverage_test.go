@@ -39,7 +39,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 				"UsesContract ReadsSequentially StreamFormat ReplyStreamFormat MaxFileMemoryBytes MaxFileBytes MaxTextBytes MaxHintBytes",
 			local: "IsProbe Memory RetainedFields UsesRangeCursors",
 		},
-		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes"},
+		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes ReleaseParser"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount UIDValidity", local: "IsRequestInFlight Resume"},
 		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},

@@ -1,7 +1,8 @@
-# A regex on a native row is not cancelled with its request
+# A regex on a native row was not cancelled with its request
 
 - **Found by:** the work on [a regex that outlived its client](regex-outlives-its-client.md).
-- **How it shows:** After a request is cancelled, the node still matches the current row to its end. A row can have 64 MiB.
-- **Cause:** `collector.addRow` calls `Matcher.Match`, which has neither a context nor a guard.
-- **Fix:** Open, with no attempt yet.
-- **Test:** `TestRegexOverALongRowEndsWithItsRequest`, which is expected to fail.
+- **How it showed:** After a request was cancelled, the node still matched the current row to its end. A row can have 64 MiB.
+- **Cause:** The engine, a source's owner and the gateway called `Matcher.Match`, which had neither a context nor a guard.
+- **Fix:** They match through `source.RowMatcher`. Expressions, wildcards, proximities and long lists of keywords count their work, and check the context after about a millisecond of it.
+  A cancelled evaluation gives a possible match, so a caller that overlooks the error loses no row. A proximity also drops its duplicate spans, whose memory was the product of its operands and the words.
+- **Test:** `TestRegexOverALongRowEndsWithItsRequest`, `TestLongEvaluationEndsWithItsContextAndRejectsNoRow`, `TestOperandsThatMatchTheSameWordsAddNoSpans`.

@@ -5,5 +5,4 @@
   failed with the source's `timeout`.
 - **Cause:** Each expression read the whole text outside the guard that checks the context. The scheduler counts a sixth of a suspension as silence, and matching reported no progress.
 - **Fix:** The guard checks the context and records progress after every 128 KiB that is matched. An expression reads a longer run through a reader that ends with the context.
-  The engine's own match of one row, which has at most 64 MiB, is still neither interrupted nor reported.
 - **Test:** `TestRegexOverALongTextEndsWithItsContext`, `TestCancelledRowIsNotEncoded`, `TestMatchingOfALongTextRecordsProgress`.

@@ -39,7 +39,7 @@ func compileCostlyQuery(t *testing.T, text string) *Matcher {
 func TestLongEvaluationEndsWithItsContextAndRejectsNoRow(t *testing.T) {
 	row := newLongRow(t)
 	for _, text := range costlyQueries {
-		for prefix, expected := range map[string]Result{"": No, "NOT ": Certain} {
+		for prefix, expected := range map[string]Result{"": No, "-": Certain} {
 			matcher := compileCostlyQuery(t, prefix+"("+text+")")
 			guard := NewGuard(t.Context(), nil)
 			assert.Equal(t, expected, matcher.WithGuard(guard).Evaluate(row), text)

@@ -36,9 +36,9 @@ run after any change, and refuses one that differs between requests. That is how
 | The engine for every new search | Rejected on paper. An API that reorders short runs works with the vector above, and would be refused. |
 | The engine for every new search, with short runs sorted by the connector | Rejected on paper. It changes the API's order, and a stable offset inside a sorted run is a second logic again. |
 | Ids in the connector's cursor | Rejected on paper: a third copy of the comparison, and of the test of a false declaration. |
-| **The engine if the entry has `orders_ties_by_id` and pushes `time`** | Chosen. The connector then only passes an offset through (`RangeCursors`). The method's cursor type tells such a search from a stored one. |
+| **The engine if the entry has `orders_ties_by_id` and pushes `time`** | Chosen. The connector then only passes an opaque offset through (`RangeCursors`), with [the last row of a short reply](../bugs/rest/rest-hidden-rows-refuse-ordered-ties.md). The method's cursor type tells such a search from a stored one. |
 
-That choice costs requests. These are those of a walk over 1,000 rows at rest, at `page_size` 50 and 200, with `max_page_size: 100` and `paging.has_more`.
+That choice costs requests. These were measured while the engine still computed the offsets. They are those of a walk over 1,000 rows at rest, at `page_size` 50 and 200, with `max_page_size: 100` and `paging.has_more`.
 
 | Rows in a run of ties | The connector's cursors | The engine |
 | --- | --- | --- |

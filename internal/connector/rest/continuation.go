@@ -51,9 +51,7 @@ func (c *connector) buildFollowingCall(previous *page) (call, error) {
 	sent.offset = previous.endOffset
 	sent.limit = max(sent.limit, c.maxPageSize)
 	isEmpty := len(previous.items) == 0
-	// The link's offset also counts the items that the API examined and did not return.
-	isLinkOffset := isEmpty || slices.Contains(c.Request.Query[c.Paging.LinkParameter], "{"+placeholderOffset+"}")
-	if offset, err := strconv.ParseInt(previous.next, 10, 64); err == nil && isLinkOffset && offset <= maxOffset {
+	if offset, hasLinkOffset := c.getLinkOffset(previous); hasLinkOffset {
 		sent.offset = max(sent.offset, offset)
 	}
 	if isEmpty && c.usesPlaceholder(placeholderLimit) {
@@ -67,6 +65,13 @@ func (c *connector) buildFollowingCall(previous *page) (call, error) {
 	default:
 		return sent, newInvalidReplyError("after an empty page, paging.next gives no greater value for {offset}")
 	}
+}
+
+// getLinkOffset returns the offset at paging.next of read, which also counts the items that the API examined and did not return.
+func (c *connector) getLinkOffset(read *page) (offset int64, exists bool) {
+	isOffset := len(read.items) == 0 || slices.Contains(c.Request.Query[c.Paging.LinkParameter], "{"+placeholderOffset+"}")
+	offset, err := strconv.ParseInt(read.next, 10, 64)
+	return offset, err == nil && isOffset && offset <= maxOffset
 }
 
 // verifyPages fails if a request for one of pages now ends with other rows.

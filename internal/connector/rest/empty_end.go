@@ -16,11 +16,16 @@ func (c *connector) isInferredEnd(read *page) bool {
 	return c.Paging.End == endEmptyPage && read.isLast && len(read.items) == 0 && !read.hasEndFlag && !hasExactTotal
 }
 
-// readPastHiddenRows is readPage, unless an empty reply ends the list although a row follows within twice max_page_size. It then
+// mayHideRows reports whether read is empty, and does not show the offset at which its list continues or ends.
+func (c *connector) mayHideRows(read *page) bool {
+	return c.isInferredEnd(read) || !read.isLast && read.endOffset == read.sent.offset && read.next == "" && c.Paging.Next == ""
+}
+
+// readPastHiddenRows is readPage, unless the reply is empty although a row follows within twice max_page_size. It then
 // returns the first page with such a row, which can have a greater offset and limit than sent.
 func (c *connector) readPastHiddenRows(ctx context.Context, sent call) (*page, error) {
 	read, err := c.readPage(ctx, sent)
-	if err != nil || !c.isInferredEnd(read) {
+	if err != nil || !c.mayHideRows(read) {
 		return read, err
 	}
 	var probes []*page
@@ -34,13 +39,9 @@ func (c *connector) readPastHiddenRows(ctx context.Context, sent call) (*page, e
 		probes = append(probes, &page{sent: widened})
 	}
 	err = runConcurrently(c.limitEndProbe(ctx), len(probes), probes, func(ctx context.Context, probe *page) error {
-		received, err := c.readPage(ctx, probe.sent)
-		if err == nil {
-			*probe = *received
-		}
-		return ignoreRejection(err)
+		return ignoreRejection(c.fillPage(ctx, probe))
 	})
-	index := slices.IndexFunc(probes, func(probe *page) bool { return len(probe.items) > 0 })
+	index := slices.IndexFunc(probes, hasItems)
 	switch {
 	case index < 0:
 		return read, absorbProbeFailure(ctx, source.PageRequest{IsUnverified: sent.isUnverified}, err)
@@ -53,26 +54,67 @@ func (c *connector) readPastHiddenRows(ctx context.Context, sent call) (*page, e
 	if read, err = c.readPage(ctx, read.sent); err != nil || len(read.items) > 0 { // Rows may have arrived or moved since.
 		return read, err
 	}
-	if isRepeated, err := c.isRepeatedBeyondEnd(ctx, probes[index]); isRepeated || err != nil {
+	if isRepeated, err := c.repeatsRowsBefore(ctx, probes[index], sent.offset); isRepeated || err != nil {
 		return read, err
 	}
-	return probes[index], nil
+	return c.readSkippedRows(ctx, sent.offset, probes[index])
 }
 
-// isRepeatedBeyondEnd reports whether a much greater offset gives a row of probe too. Some APIs answer every offset that exceeds
-// the length of a list with its first or its last page.
-func (c *connector) isRepeatedBeyondEnd(ctx context.Context, probe *page) (bool, error) {
-	sent := probe.sent
-	sent.offset += 2 * int64(sent.limit) // An insertion can move a row of probe into the adjacent page.
-	distant, err := c.readPage(ctx, sent)
-	if err != nil {
-		return false, ignoreRejection(err)
+// repeatsRowsBefore reports whether probe has a row of the first page, or of one shortly before offset. Some APIs answer every offset
+// that exceeds the length of a list with its first or its last page.
+func (c *connector) repeatsRowsBefore(ctx context.Context, probe *page, offset int64) (bool, error) {
+	if offset == 0 {
+		return false, nil
 	}
-	ids := c.listIDs(probe)
-	return slices.ContainsFunc(c.listIDs(distant), func(id string) bool { return slices.Contains(ids, id) }), nil
+	var offsets []int64
+	for distance := c.getOffsetStride(probe); distance < offset && distance <= 2*int64(probe.sent.limit); distance *= 2 {
+		offsets = append(offsets, offset-distance)
+	}
+	sent, ids := probe.sent, c.listIDs(probe)
+	for _, sent.offset = range slices.Insert(offsets, min(len(offsets), 1), 0) {
+		earlier, err := c.readPage(ctx, sent)
+		if err != nil || slices.ContainsFunc(c.listIDs(earlier), func(id string) bool { return slices.Contains(ids, id) }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
-// confirmShortPageEnd sets read.isLast if read is short, only an empty page can show the end, and the next page is empty. The engine
+// getOffsetStride returns a number of rows that the API examines for each request with the limit of read, even if it lowers that.
+func (c *connector) getOffsetStride(read *page) int64 {
+	if c.Paging.Type == pagingPage {
+		return int64(read.sent.limit)
+	}
+	return int64(len(read.items))
+}
+
+// readSkippedRows returns the first page with rows after emptyOffset, which is probe at the latest. An API that lowers the limit has
+// not examined all rows between the two.
+func (c *connector) readSkippedRows(ctx context.Context, emptyOffset int64, probe *page) (*page, error) {
+	const maxRequestCount = 16
+	var pages []*page
+	sent := probe.sent
+	stride := max(c.getOffsetStride(probe), int64(sent.limit/maxRequestCount))
+	for sent.offset = emptyOffset + stride; sent.offset < probe.sent.offset; sent.offset += stride {
+		pages = append(pages, &page{sent: sent})
+	}
+	err := runConcurrently(ctx, c.admission.PipelineDepth, pages, c.fillPage)
+	pages = append(pages, probe)
+	return pages[slices.IndexFunc(pages, hasItems)], err
+}
+
+// fillPage replaces unread by the reply to its call.
+func (c *connector) fillPage(ctx context.Context, unread *page) error {
+	received, err := c.readPage(ctx, unread.sent)
+	if err == nil {
+		*unread = *received
+	}
+	return err
+}
+
+func hasItems(read *page) bool { return len(read.items) > 0 }
+
+// confirmShortPageEnd sets read.isLast if read is short, only an empty page can show the end, and no other row precedes that page. The engine
 // accepts such an end only if no row arrives during several requests, so it would follow a live list without end. A page with the length
 // of a usual limit is not tested, since an API that lowers every limit would send each page twice.
 func (c *connector) confirmShortPageEnd(ctx context.Context, read *page) error {
@@ -80,16 +122,41 @@ func (c *connector) confirmShortPageEnd(ctx context.Context, read *page) error {
 	if c.Paging.End != endEmptyPage || read.isFull || read.isLast || read.hasEndFlag || isUsualLimit || c.Response.MaxResults.isReached(read.endOffset) {
 		return nil
 	}
-	sent, err := c.buildFollowingCall(read)
-	if err != nil {
-		return err
-	}
-	following, err := c.readPastHiddenRows(ctx, sent)
-	if err != nil || !following.isLast || len(following.items) > 0 {
+	last, following, err := c.readPastRepeatedRows(ctx, read)
+	switch {
+	case err != nil || !following.isLast || len(following.items) > 0:
 		return ignoreRejection(err)
+	case last == read:
+		read.isLast, err = c.excludesShift(ctx, read)
+	default: // The request of last starts after that of read, so its reply has space for a further row.
+		read.isLast, err = c.hasSameRows(ctx, []*page{last})
 	}
-	read.isLast, err = c.excludesShift(ctx, read)
 	return err
+}
+
+// readPastRepeatedRows returns the first page after read that is not only a repeat of its last rows, and the page before that. An
+// offset counts the rows that the API has hidden from read, so the number of its rows is only a lower bound on the next offset. The
+// result is such a repeat if it ends the list, or if hidden rows do not explain it.
+func (c *connector) readPastRepeatedRows(ctx context.Context, read *page) (last, following *page, _ error) {
+	ids := c.listIDs(read)
+	for last = read; ; last = following {
+		sent, err := c.buildFollowingCall(last)
+		if err == nil {
+			following, err = c.readPastHiddenRows(ctx, sent)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		isRepeat := len(following.items) > 0 && slices.Equal(c.listIDs(following), ids[max(len(ids)-len(following.items), 0):])
+		if !isRepeat || following.isLast || following.endOffset > read.sent.offset+int64(read.sent.limit) {
+			return last, following, nil
+		}
+		if last == read { // Arrivals repeat rows too, and could do so in every request.
+			if isUnchanged, err := c.hasSameRows(ctx, []*page{read}); !isUnchanged {
+				return last, following, err
+			}
+		}
+	}
 }
 
 // excludesShift reports whether the page after read, which was empty, cannot have been emptied by a deletion that moved a row into the

@@ -172,31 +172,28 @@ func hideOneRowInFive(seed uint64) func(id string) bool {
 }
 
 func TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies(t *testing.T) {
-	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) {
-		checkHiddenRows(t, "time", 20, func(id string) bool { return strings.ContainsAny(id[len(id)-1:], "126") })
-		for _, style := range []string{"keyset", "time"} {
-			for seed := range uint64(10) {
-				checkHiddenRows(t, style, 20, hideOneRowInFive(seed))
-			}
+	t.Parallel()
+	checkHiddenRows(t, "time", 20, func(id string) bool { return strings.ContainsAny(id[len(id)-1:], "126") })
+	for _, style := range []string{"keyset", "time"} {
+		for seed := range uint64(10) {
+			checkHiddenRows(t, style, 20, hideOneRowInFive(seed))
 		}
-	})
+	}
 }
 
 func TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies(t *testing.T) {
-	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) { checkHiddenRows(t, "time", 7, hideOneRowInFive(16)) })
+	checkHiddenRows(t, "time", 7, hideOneRowInFive(16))
 }
 
 func TestHiddenRowsInShortRepliesRefuseNoRunOfOrderedTies(t *testing.T) {
-	knownbug.Run(t, string(api.SourceCursorLoop), func(t *testing.T) {
-		mock := &sortedAPI{rows: listSortedRows(0, 17, 25)}
-		ids := mock.listIDs()
-		visibleIDs := slices.Concat(ids[:1], ids[2:9], ids[12:])
-		server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
-			rows := mock.serve(writer, request).(object)["rows"].([]object)
-			return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return !slices.Contains(visibleIDs, fmt.Sprint(row["id"])) })}
-		})
-		entry := strings.Replace(formatEmptyPageEntry("time", true), "max_page_size: 20", "max_page_size: 10", 1)
-		node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, entry})
-		newPageReader(api.OrderOldest, 50).requireAllRows(t, node, visibleIDs)
+	mock := &sortedAPI{rows: listSortedRows(0, 17, 25)}
+	ids := mock.listIDs()
+	visibleIDs := slices.Concat(ids[:1], ids[2:9], ids[12:])
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		rows := mock.serve(writer, request).(object)["rows"].([]object)
+		return object{"rows": slices.DeleteFunc(rows, func(row object) bool { return !slices.Contains(visibleIDs, fmt.Sprint(row["id"])) })}
 	})
+	entry := strings.Replace(formatEmptyPageEntry("time", true), "max_page_size: 20", "max_page_size: 10", 1)
+	node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, entry})
+	newPageReader(api.OrderOldest, 50).requireAllRows(t, node, visibleIDs)
 }

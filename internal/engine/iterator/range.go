@@ -327,7 +327,8 @@ func (r *RangeIterator) checkTiesAreStable(due *keyRange, before *keyedPosition,
 		current = batch.Resumer.(*cursorResumer).start.(*keyedProof)
 	}
 	isRestarted := current.key == before.key && current.repeats.restartCount > before.repeats.restartCount
-	if !isRestarted || before.repeats.restartCount == 0 || due.lastRead == nil {
+	// Ties that have kept their declared order in every reply differ only by insertions and deletions.
+	if !isRestarted || before.repeats.restartCount == 0 || due.lastRead == nil || current.getKeptOrders() != 0 {
 		return
 	}
 	key, expected, index := current.key, due.lastRows, -1

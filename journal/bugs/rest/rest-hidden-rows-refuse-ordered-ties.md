@@ -1,15 +1,15 @@
-# Open: rows that an API hides after its limit refuse a list with ordered ties
+# Rows that an API hid after its limit refused a list with ordered ties
 
-- **Found by:** an independent test that compared random REST APIs with 62fbb870.
-- **How it showed:** The entry has `paging.type` `time` or `keyset`, `orders_ties_by_id` and no `paging.next`. With one row in five hidden, 13 of 100 walks were refused with `cursor_loop`,
-  all among the half that declared the order. 62fbb870 read them. No row is lost, and a new search works without `orders_ties_by_id`.
-- **Cause:** The engine proves the position of such an entry, and [advances by offsets](../../decisions/rest-positions.md). The API counts hidden rows in an offset, so the next reply repeats rows in every attempt.
-  At the end of a list, that reply has no new row, like that of a looping source. Within a run of ties, the engine took each overlap for a possible move and read again.
-- **Attempt, undone:** In 102e1cc2, the connector follows replies that only repeat the end of a short one, up to the empty reply, and then reads the first and the last of them again.
-  The engine accepts an overlap of the same rows in a declared order once two attempts have had equal replies.
-- **Why it was undone:** `TestEngineWithTiesThatSwapBetweenRequests/page/plain/rank/0` then skipped rows in 89 of 1,239 runs, and in none of 1,608 before. A lost row is worse than a refusal. Which of the two changes caused that was not isolated.
-- **Its cost:** Such a walk takes up to 7 times the requests of 62fbb870 in the worst cases seen, and can list the source as unverified. A short reply that an arrival makes overlap the next one takes one more request.
-- **What it left:** 6 of 300 such walks were refused, 5 of them with `cursor_loop`. Each API also lowered the limit or changed during the walk. The cause was not traced further.
-  A later independent test had 6 refusals in 300 walks over unchanged APIs that kept the limit, all with a `max_page_size` of 10. 62fbb870 read them.
-- **Considered:** The connector cannot correct an offset without reading the range from its start. Its own proof of ties, which 62fbb870 used, can lose a row in a long run.
-- **Tests:** The expected failures `TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies`, `TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies` and `TestHiddenRowsInShortRepliesRefuseNoRunOfOrderedTies`.
+- **Found by:** an independent test that compared random REST APIs with 62fbb870. No release had the bug.
+- **How it showed:** The entry has `paging.type` `time` or `keyset`, `orders_ties_by_id` and no `paging.next`. With one row in five hidden, 13 of 100 walks were refused with `cursor_loop`.
+  With `paging.has_more`, others were refused as capped, and a short `newest` list that gained a row before every request got `source_changed`.
+- **Cause:** The connector told the engine that its cursors were offsets, which advance by the rows of a reply. The API counts hidden rows in an offset, so the next reply repeated rows in every attempt,
+  as that of a looping source does. With an end flag, a request for one hidden row was empty, which counted as a result cap.
+- **Fix:** These cursors are now always opaque. After a short reply, the cursor has a lower bound on the offset, and hashes of the last row and of the one before it. The next reply must hold that row, and is cut after it.
+  If it does not, the cursor has expired and the engine seeks the position again. An empty reply with an end flag gets the same further requests as one without.
+- **The first attempt** (102e1cc2) let the engine accept an overlap once two attempts had equal replies. A source whose ties swap in every request gives such replies too, and lost the tie that had swapped.
+  The test that showed it has numbered pages, which the connector's part of that attempt did not read. The engine's joins are now unchanged.
+- **Cost:** 600 random APIs with ordered ties, three in four of which hide rows, took 1.9 times the requests of 62fbb870, and 7 times in the worst walk at rest. In a run of over 32 ties, replies are no longer read side by side.
+  An API that lowers the limit and swaps two ties between requests, against its declaration, was refused in 55 of 272 walks instead of 28, and lost a row in none instead of 1.
+- **Result:** None of those 600 walks that 62fbb870 read is refused. Of 800 walks with an insertion or a deletion at every third request, 1 was refused and none lost a row. 62fbb870 refused 46 and lost rows in 27.
+- **Tests:** `TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies`, `TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies`, `TestHiddenRowsInShortRepliesRefuseNoRunOfOrderedTies`, and those in `range_paging_test.go`.

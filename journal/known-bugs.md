@@ -12,8 +12,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
 
 ### Connectors
-- **An API that answers offsets beyond the end with its last page, and also hides rows, lost the last row** after 21 hidden ones with `max_page_size: 20`. Another such walk took 6,212 requests for 130 rows and failed with `source_changed`, where 62fbb870 took 138.
-- A short REST list in `newest` that hides rows and gains one before every request is refused with `source_changed`, where 62fbb870 read it.
 - The format of a gateway's stream is pinned by a hash of 16 bits, so by reading about 1 change in 65,536 is not noticed.
 - By reading: the people file drops the login in `a@x (DWEISS)`.
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.

@@ -101,6 +101,9 @@ func (t *checkTimer) release() {
 func (r *read) startExchange(admitted grant) *exchange {
 	p := r.policy
 	x := &exchange{read: r, plan: r.planHedge(), overdueDelay: p.getOverdueDelay(r.call), seen: p.breaker.getReplyLog()}
+	if r.isRedirected {
+		x.sourceSilence, x.isCounted = r.silence, true
+	}
 	x.ctx, x.cancel = context.WithCancelCause(context.WithoutCancel(r.callerContext))
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -117,7 +120,7 @@ func (r *read) startExchange(admitted grant) *exchange {
 
 func (x *exchange) addRequest(added *request, admitted grant) {
 	added.read, added.grant, added.sendTime, added.lastSendTime = x.read, admitted, admitted.time, admitted.time
-	added.exchange = x
+	added.exchange, added.isRedirected = x, x.isRedirected
 	added.applyCancellation = func() {}
 	if x.policy.limits.MaxConcurrency > 0 {
 		added.ownSlot = make(chan struct{}, 1)
@@ -127,7 +130,11 @@ func (x *exchange) addRequest(added *request, admitted grant) {
 
 // runRequest sends sent. The first success ends the exchange, or else the failure of the original request.
 func (x *exchange) runRequest(sent *request) {
-	outcome := sent.run(x.ctx)
+	outcome, isRedirected := sent.run(x.ctx)
+	if isRedirected {
+		x.resendRedirected()
+		return
+	}
 	x.mutex.Lock()
 	if x.hasEnded {
 		x.mutex.Unlock()
@@ -174,6 +181,8 @@ func (x *exchange) check() {
 	switch maxDuration := x.getMaxDuration(); {
 	case x.hasEnded:
 		x.mutex.Unlock()
+	case x.claimRedirect():
+		x.redirectAndUnlock()
 	case x.hasExpired():
 		x.expireAndUnlock()
 	case x.duration >= maxDuration:
@@ -294,7 +303,7 @@ func (x *exchange) measureSilence(interval time.Duration) {
 // adoptOwnerSilence, at the timeout, deducts the time that the reply may have spent behind the replies to the source's owner.
 // It releases the mutex while it asks the owner.
 func (x *exchange) adoptOwnerSilence() {
-	if x.silence < x.policy.timeout || x.policy.Router == nil {
+	if x.silence < x.policy.timeout || x.policy.Router == nil || x.isRedirected {
 		return
 	}
 	ctx := x.callerContext

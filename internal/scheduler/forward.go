@@ -21,6 +21,9 @@ type Router interface {
 	// ReportPage receives the time to the first byte of each page that this node has read itself, for RecordPage on the node that
 	// schedules background work. It must not block.
 	ReportPage(firstByteDelay time.Duration)
+	// CanRedirect reports whether this node has had no reply since silenceStartTime, and another node may have a path to the source.
+	// It must not block.
+	CanRedirect(silenceStartTime time.Time) bool
 	// FetchOwnerSilence returns the result of MeasureSilence on the node that schedules bulk work, or false if that is this node.
 	FetchOwnerSilence(ctx context.Context, requestAge time.Duration) (silence time.Duration, isKnown bool)
 }

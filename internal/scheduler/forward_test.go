@@ -16,6 +16,8 @@ type forwardingRouter struct{}
 
 func (forwardingRouter) ShouldForward(Call) bool { return true }
 
+func (forwardingRouter) CanRedirect(time.Time) bool { return false }
+
 func (forwardingRouter) ReportPage(time.Duration) {}
 
 func (forwardingRouter) AttributeFailure(_ context.Context, failure *source.Error) error {

@@ -6,7 +6,7 @@
 // A read waits in one queue (queue.go) until the request rate (quota.go), the concurrency limit and, for bulk work,
 // the window of bytes (window.go) admit it. It then has one timeout, which counts only the source's silence
 // (exchange.go), its hedges (hedge.go, slow_start_hedge.go) and one retry budget (read.go). While the source hangs, the breaker
-// (breaker.go) shortens the timeout.
+// (breaker.go) shortens the timeout. With peers, another node confirms a timeout (redirect.go).
 package scheduler
 
 import (
@@ -52,7 +52,7 @@ type Policy struct {
 // New returns the policy for one source.
 func New(settings *config.Source, environment source.Environment, metrics *Metrics) *Policy {
 	sourceMetrics := metrics.bindSource(settings.Name)
-	return &Policy{
+	p := &Policy{
 		timeout:             environment.Timeout,
 		hedging:             settings.Hedging,
 		limits:              settings.Limits,
@@ -64,6 +64,8 @@ func New(settings *config.Source, environment source.Environment, metrics *Metri
 		slowStartBudget:     newBudget(slowStartHedgeRatio, slowStartHedgeBurst),
 		spuriousHedgeBudget: newBudget(spuriousHedgeRatio, spuriousHedgeBurst),
 	}
+	p.queue.policy = p
+	return p
 }
 
 // Task is a read and the receiver of its result.
@@ -135,7 +137,7 @@ func (p *Policy) InheritQueue(previous *Policy) { p.queue = previous.queue }
 func (p *Policy) ApplyLimits() {
 	p.queue.mutex.Lock()
 	defer p.queue.mutex.Unlock()
-	p.queue.pool = p.pool
+	p.queue.pool, p.queue.policy = p.pool, p
 	p.queue.setLimits(p.limits, source.Environment{FleetSize: p.fleetSize, Timeout: p.timeout})
 }
 

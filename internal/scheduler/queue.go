@@ -50,6 +50,9 @@ type queue struct {
 	queuedGauge prometheus.Gauge
 
 	mutex sync.Mutex
+	// policy is that whose limits apply, or nil in the queue of a PermitQueue. redirectTime is that of the last redirect of a read.
+	policy       *Policy
+	redirectTime time.Time
 	// permits is the PermitQueue that the requests of this queue may wait for, or that has this queue. It is nil without peers.
 	permits *PermitQueue
 	// share is nil except in the queue of a PermitQueue.
@@ -203,6 +206,7 @@ func (q *queue) wait(ctx context.Context, call *Call, level urgency, offerTime t
 }
 
 // waitUntilDone counts the time in ticks, so that a pause of this process does not count. Nor does a change of the owner.
+// A waiter behind requests on a silent path gets up to two further timeouts: one until they are redirected, and one for the backlog.
 func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgency, timeout time.Duration, permits *PermitQueue) {
 	var needed <-chan struct{}
 	if level == urgencySpeculative {
@@ -212,7 +216,7 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 	defer ticker.Stop()
 	maxTickCount := minCheckCount * getQueueTimeoutFactor(pending.call, level)
 	var timeoutErr error = &source.Error{Code: api.SourceRateLimited, Detail: "more requests are waiting than the source can serve in time"}
-	hasExceededWholeRate := false
+	hasExceededWholeRate, startTime := false, time.Now()
 	for tickCount := 0; ; {
 		select {
 		case <-pending.done:
@@ -238,7 +242,8 @@ func (q *queue) waitUntilDone(ctx context.Context, pending *waiter, level urgenc
 			isRateReduced, exceedsWholeRate := permits.checkRate()
 			hasExceededWholeRate = hasExceededWholeRate || exceedsWholeRate
 			tickCount++
-			if tickCount == maxTickCount {
+			isOverdue := maxTickCount > 0 && tickCount >= maxTickCount
+			if isOverdue && (tickCount >= maxTickCount+2*minCheckCount || !q.isWaitingForRedirect(startTime)) {
 				if isRateReduced && !hasExceededWholeRate {
 					timeoutErr = permits.reducedShareErr
 				}

@@ -34,6 +34,8 @@ type read struct {
 	retryCount int
 	// hasFinalHedge is true after the hedge of hedgeBeforeTimeout.
 	hasHedged, hasFinalHedge bool
+	// isRedirected is true after redirectAndUnlock.
+	isRedirected bool
 	// excusedCount counts the refusals that were not charged to this read. deliveryCount is that of the source at the last of them.
 	excusedCount  int
 	deliveryCount int64
@@ -122,6 +124,20 @@ func (r *read) conclude(outcome result) {
 	if x := r.admit(); x != nil {
 		x.runRequest(&x.original)
 	}
+}
+
+// waitForRate waits until the request rate admits a further request in the slot that the read holds.
+func (r *read) waitForRate(ctx context.Context) error {
+	p, call := r.policy, r.call
+	call.IsContinuation = true
+	if _, err := p.queue.acquire(ctx, &call, r.offerTime); err != nil || p.AcquirePermit == nil || p.limits.RequestsPerSecond == 0 {
+		return err
+	}
+	// If the owner has no memory for the permit, this node's own pacing must do.
+	if release, err := p.AcquirePermit(ctx, call); err == nil {
+		release()
+	}
+	return ctx.Err()
 }
 
 func (r *read) fail(err error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -17,6 +18,9 @@ type request struct {
 	exchange                  *exchange
 	grant                     grant
 	isHedge, isSlowStartHedge bool
+	isRedirected              bool
+	// hasOutcome is set by the return of the attempt or by claimRedirect, and the first decides.
+	hasOutcome atomic.Bool
 	// releasePermit is nil unless the request holds a permit.
 	releasePermit func()
 	// ownSlot holds a value while a request of the connector uses the slot of grant. It is nil without max_concurrency.
@@ -49,10 +53,14 @@ func IsHedge(ctx context.Context) bool {
 	return isRequest && current.isHedge && !current.isSlowStartHedge
 }
 
-// run sends the request, learns from its outcome and releases its grant.
-func (r *request) run(ctx context.Context) result {
+// run sends the request, learns from its outcome and releases its grant. If the read is redirected, it keeps the grant and has no outcome.
+func (r *request) run(ctx context.Context) (outcome result, isRedirected bool) {
 	value, err := r.callAttempt(source.WithMonitor(ctx, r))
-	return r.finish(ctx, value, err)
+	if r.hasOutcome.Swap(true) {
+		result{value: value, err: err}.release()
+		return result{}, true
+	}
+	return r.finish(ctx, value, err), false
 }
 
 // finish is apart from run so that its frame is not on the stack of a request in flight.
@@ -84,18 +92,19 @@ func (r *request) finish(ctx context.Context, value any, err error) result {
 	if err == nil || ctx.Err() == nil && !hasCode(err, api.SourceTimeout) {
 		p.breaker.recordEvent(r.grant.time, err == nil)
 	}
-	release := func() {
-		if r.releasePermit != nil {
-			r.releasePermit()
-		}
-		p.queue.release(r.grant, observed)
-	}
 	if opened, isContent := value.(openedContent); isContent && err == nil && opened.IsRequestInFlight {
-		opened.Body = &downloadBody{ReadCloser: opened.Body, release: sync.OnceFunc(release)}
+		opened.Body = &downloadBody{ReadCloser: opened.Body, release: sync.OnceFunc(func() { r.releaseSlot(observed) })}
 	} else {
-		release()
+		r.releaseSlot(observed)
 	}
 	return result{value: value, err: err, isHedge: r.isHedge}
+}
+
+func (r *request) releaseSlot(observed observation) {
+	if r.releasePermit != nil {
+		r.releasePermit()
+	}
+	r.read.policy.queue.release(r.grant, observed)
 }
 
 // callAttempt turns a panic into an error, so that a reply that trips a parser fails one read and not the node. The panic's value
@@ -107,7 +116,7 @@ func (r *request) callAttempt(ctx context.Context) (value any, err error) {
 		}
 	}()
 	p := r.read.policy
-	if p.AcquirePermit != nil {
+	if p.AcquirePermit != nil && r.releasePermit == nil {
 		if err := r.acquirePermit(ctx); err != nil {
 			return nil, err
 		}
@@ -181,17 +190,8 @@ func (r *request) AdmitRequest(ctx context.Context) error {
 	r.updateQueuedCount(1)
 	defer r.updateQueuedCount(-1)
 	defer r.RecordProgress()
-	p, call := r.read.policy, r.read.call
-	p.hasContinuations.Store(true)
-	call.IsContinuation = true
-	if _, err := p.queue.acquire(ctx, &call, r.read.offerTime); err != nil || p.AcquirePermit == nil || p.limits.RequestsPerSecond == 0 {
-		return err
-	}
-	// If the owner has no memory for the permit, this node's own pacing must do.
-	if release, err := p.AcquirePermit(ctx, call); err == nil {
-		release()
-	}
-	return ctx.Err()
+	r.read.policy.hasContinuations.Store(true)
+	return r.read.waitForRate(ctx)
 }
 
 // SuspendTimeout implements source.Monitor.

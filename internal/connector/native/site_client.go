@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/sleep"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -175,11 +176,21 @@ func (c *siteClient) openReply(ctx context.Context, request *site.Request) (*sit
 	for index := range request.Streams {
 		scheduled.HasTimedOut = scheduled.HasTimedOut && request.Streams[index].HasTimedOut
 	}
-	return scheduler.Execute(ctx, c.policy, scheduled, func(ctx context.Context) (*siteReply, error) {
+	openContext, timeout := ctx, site.GetOpenTimeout(ctx)
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		openContext, cancel = sleep.WithRunningTimeout(ctx, timeout)
+		defer cancel()
+	}
+	reply, err := scheduler.Execute(openContext, c.policy, scheduled, func(ctx context.Context) (*siteReply, error) {
 		selected := c.selectAttemptReplica(call)
 		c.probeAvoidedReplicas(call, selected)
 		return c.openAnyReply(ctx, call, selected)
 	})
+	if err != nil && openContext.Err() != nil && ctx.Err() == nil {
+		return nil, &source.Error{Code: api.SourceTimeout, Detail: "the gateway was silent to two nodes", IsConnectionFailure: true}
+	}
+	return reply, err
 }
 
 // openReply returns a reply that outlives ctx, the context of an attempt. maxBytes is that of stripe.Request.

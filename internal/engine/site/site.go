@@ -33,6 +33,19 @@ type Client interface {
 	Execute(ctx context.Context, request *Request, yield func(*Frame) error) error
 }
 
+type openTimeoutKey struct{}
+
+// WithOpenTimeout returns a context with which Client.Execute fails with a timeout unless the reply begins within timeout. Zero has no effect.
+func WithOpenTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, openTimeoutKey{}, timeout)
+}
+
+// GetOpenTimeout returns the argument of WithOpenTimeout, or zero.
+func GetOpenTimeout(ctx context.Context) time.Duration {
+	timeout, _ := ctx.Value(openTimeoutKey{}).(time.Duration)
+	return timeout
+}
+
 // Relay is implemented by a wrapper of a Connector whose process has peers.
 type Relay interface {
 	// ExecuteSiteRequest is client.Execute, through a peer if this process cannot reach the site.

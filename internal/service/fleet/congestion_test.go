@@ -46,8 +46,8 @@ func TestLargeFleetBoundsTheQueueOfASourceWithoutLimits(t *testing.T) {
 			reads.Go(func() {
 				startTime := time.Now()
 				_, err := readRows(t.Context(), n.source, scheduler.Call{Caller: "light", ExpectedBytes: 1}, source.PageRequest{Limit: 1})
-				assert.NoError(t, err)
 				assert.Less(t, time.Since(startTime), 2500*time.Millisecond)
+				assert.NoError(t, err)
 			})
 			offerLoad(serviceTime/2, time.Second)
 		}

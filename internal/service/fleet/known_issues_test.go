@@ -36,28 +36,6 @@ func TestSuccessorClosesItsPoolBeforeARestartedOwnerOpensOne(t *testing.T) {
 	})
 }
 
-func TestSilentPathOfAnOwnerWithAllSlotsInUseNamesNoSource(t *testing.T) {
-	knownbug.Run(t, `a read fails although two nodes reach the source: .*(timeout|rate_limited)`, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const readCount = 12
-			f := startVirtualFleet(t, 3, "hedging: late, "+fourSlots, testTimeout)
-			for range readCount {
-				require.NoError(t, f.nodes[2].fetchSmallPage())
-			}
-			f.nodes[0].setHook(dropPackets)
-			var reads sync.WaitGroup
-			for index := range readCount {
-				reads.Go(func() {
-					if err := f.nodes[index%len(f.nodes)].fetchSmallPage(); err != nil {
-						t.Errorf("a read fails although two nodes reach the source: %v", err)
-					}
-				})
-			}
-			reads.Wait()
-		})
-	})
-}
-
 // Nodes 0 and 1 are new. Their lists of peers have only nodes 2 and 3, which have exited.
 func TestNewNodesWithStaleListsOfPeersShareOneLimit(t *testing.T) {
 	knownbug.Run(t, "requests above max_concurrency", func(t *testing.T) {

@@ -60,6 +60,8 @@ type operation struct {
 	RequestAge time.Duration
 	// SiteRequest is the encoded site.Request of operationSiteRequest.
 	SiteRequest []byte
+	// SiteOpenTimeout is its argument of site.WithOpenTimeout.
+	SiteOpenTimeout time.Duration
 }
 
 type status uint8

@@ -57,7 +57,7 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 		sendResult(exchange, nil, &result{Health: s.ServeHealth(ctx), WindowBytes: s.policy.GetWindowBytes()})
 		return nil
 	case operationSiteRequest:
-		return s.serveSiteRequest(ctx, exchange, asked.SiteRequest, &memory)
+		return s.serveSiteRequest(ctx, exchange, asked, &memory)
 	case operationOpenContent:
 		return s.serveContent(ctx, exchange, call, asked, &memory)
 	default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	minScarcePathSilence = time.Second
 	// relayDrainTimeout bounds the wait of a cancelled attempt for the reply of its relay.
 	relayDrainTimeout = 2 * time.Second
+	// The source is silent to other nodes too once the relays have had no reply for source_timeout/relaySilenceDivisor.
+	relaySilenceDivisor = 4
 )
 
 // networkPath is the state of this node's own path to a source. After a connection has failed or was silent, attempts go through
@@ -36,6 +39,10 @@ type networkPath struct {
 	successTime time.Time
 	// probeTime is when the path is next tested. It is zero unless the path has failed.
 	probeTime time.Time
+	// relayStartTime is the start of the first relayed attempt since the last reply on any path, or zero.
+	relayStartTime time.Time
+	// siteTimeoutTime is when a site request last timed out on this path and was redirected.
+	siteTimeoutTime time.Time
 }
 
 // checkFailure reports whether the path has failed, and to one caller in each probeInterval that it is due for a test.
@@ -65,7 +72,33 @@ func (p *networkPath) recordSuccess() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.successTime = time.Now()
-	p.probeTime = time.Time{}
+	p.probeTime, p.relayStartTime = time.Time{}, time.Time{}
+}
+
+func (p *networkPath) recordRelayStart(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.relayStartTime.IsZero() {
+		p.relayStartTime = now
+	}
+}
+
+func (p *networkPath) recordRelayedReply() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.relayStartTime = time.Time{}
+}
+
+func (p *networkPath) areRelaysSilentFor(duration time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.relayStartTime.IsZero() && time.Since(p.relayStartTime) >= duration
+}
+
+// CanRedirect implements scheduler.Router.
+func (s *Source) CanRedirect(silenceStartTime time.Time) bool {
+	return s.path.isSilentSince(silenceStartTime) && !s.path.areRelaysSilentFor(s.policy.GetTimeout()/relaySilenceDivisor) &&
+		slices.ContainsFunc(s.getCandidates(), func(peer *link.Peer) bool { return s.isAvailableWithin(peer, exclusiveSilenceTimeout) })
 }
 
 func (p *networkPath) setProbeTime(probeTime time.Time) {
@@ -87,7 +120,7 @@ func (s *Source) sendToSource(ctx context.Context, asked *operation, readHop fun
 	if shouldProbe {
 		go s.probePath()
 	}
-	if !asked.IsRelayed && (hedgesSilentPath || hasFailed) {
+	if !asked.IsRelayed && (hedgesSilentPath || hasFailed || scheduler.IsRedirected(ctx)) {
 		err := s.relay(ctx, asked, readHop)
 		if !errors.Is(err, errNoPeer) {
 			return err
@@ -154,12 +187,14 @@ func (s *Source) relay(ctx context.Context, asked *operation, readHop func(*hop)
 		call.ExpectedBytes = scheduler.LargeReplyBytes
 	}
 	startTime := time.Now()
+	s.path.recordRelayStart(startTime)
 	relayIndex := int(s.path.relayIndex.Load())
 	hopContext, stop := s.delayCancellation(ctx)
 	defer stop()
 	opened, err := s.openHop(hopContext, s.iterateRelays(ctx, &relayIndex), &call, &relayed)
 	switch {
 	case err == nil:
+		s.path.recordRelayedReply()
 		err = readHop(opened)
 	case errors.Is(err, errPeerOverloaded):
 		return errNoPeer

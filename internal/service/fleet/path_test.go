@@ -110,18 +110,6 @@ func TestHedgeOfASilentPathGoesThroughAnotherNode(t *testing.T) {
 	}
 }
 
-func TestSilentSourceGetsOneTimeoutOnOneNode(t *testing.T) {
-	t.Parallel()
-	nodes := startFleet(t, 3, "")
-	for _, n := range nodes {
-		n.sourceTimeout = 200 * time.Millisecond
-		n.setSource("")
-		n.setHook(dropPackets)
-	}
-	require.ErrorContains(t, nodes[2].fetchSmallPage(), string(api.SourceTimeout))
-	assert.Equal(t, []int64{0, 0, 1}, listRequestCounts(nodes))
-}
-
 func TestNodeThatReachesNeitherPeerNorSourceBlamesNoSource(t *testing.T) {
 	nodes := startFleet(t, 3, "")
 	nodes[0].kill()
@@ -199,6 +187,7 @@ func TestOnlyAnOwnerThatIsCutOffForgetsTheSilenceOfItsSource(t *testing.T) {
 	owner.sourceTimeout = 200 * time.Millisecond
 	owner.setSource("")
 	owner.setHook(dropPackets)
+	nodes[1].setHook(dropPackets)
 	require.Error(t, owner.fetchSmallPage())
 	owner.source.forgetOutageIfCutOff()
 	require.True(t, owner.source.policy.HasTimedOut())

@@ -14,8 +14,15 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
-// ExecuteSiteRequest implements site.Relay. A request that this node cannot deliver goes through another node. After a timeout only the later
-// ones do, since the page would otherwise wait twice for a site that is down.
+const (
+	// maxRedirectTimeout lets a peer connect to a distant gateway and receive its first heartbeat.
+	maxRedirectTimeout = 2 * time.Second
+	// redirectWindow covers the time from a timeout until the engine asks for the remainder of that reply.
+	redirectWindow = time.Second
+)
+
+// ExecuteSiteRequest implements site.Relay. A request that this node cannot deliver goes through another node. After a timeout, the reply
+// must begin soon there, since the page would otherwise wait twice for a site that is down.
 func (s *Source) ExecuteSiteRequest(ctx context.Context, client site.Client, request *site.Request, yield func(*site.Frame) error) error {
 	hasFailed, shouldProbe := s.path.checkFailure(time.Now())
 	if shouldProbe {
@@ -31,13 +38,19 @@ func (s *Source) ExecuteSiteRequest(ctx context.Context, client site.Client, req
 		isAnswered = true
 		return yield(frame)
 	})
+	if err == nil {
+		s.path.recordSuccess()
+	}
 	failure, isFailure := errors.AsType[*source.Error](err)
-	if !isFailure || isAnswered || ctx.Err() != nil || !failure.IsConnectionFailure && failure.Code != api.SourceTimeout {
+	if !isFailure || ctx.Err() != nil || failure.Code != api.SourceTimeout && (isAnswered || !failure.IsConnectionFailure) {
 		return err
 	}
 	s.path.setProbeTime(time.Now().Add(probeInterval))
-	if hasFailed || failure.Code == api.SourceTimeout {
+	if hasFailed || failure.Code == api.SourceTimeout && !s.startSiteRedirect() {
 		return err
+	}
+	if isAnswered {
+		return &source.Error{Code: failure.Code, Detail: failure.Detail, Transient: true} // The engine asks for the remainder.
 	}
 	if relayErr := s.relaySiteRequest(ctx, request, yield); !errors.Is(relayErr, errNoPeer) {
 		return relayErr
@@ -45,9 +58,31 @@ func (s *Source) ExecuteSiteRequest(ctx context.Context, client site.Client, req
 	return err
 }
 
+// startSiteRedirect reports whether a request that has timed out may go through another node.
+func (s *Source) startSiteRedirect() bool {
+	now := time.Now()
+	if !s.CanRedirect(now) {
+		return false
+	}
+	s.path.mutex.Lock()
+	defer s.path.mutex.Unlock()
+	s.path.siteTimeoutTime = now
+	return true
+}
+
+// getSiteOpenTimeout returns the argument of site.WithOpenTimeout for a relayed request.
+func (s *Source) getSiteOpenTimeout() time.Duration {
+	s.path.mutex.Lock()
+	defer s.path.mutex.Unlock()
+	if time.Since(s.path.siteTimeoutTime) > redirectWindow {
+		return 0
+	}
+	return min(s.policy.GetTimeout()/2, maxRedirectTimeout)
+}
+
 // relaySiteRequest is site.Client.Execute on another node, each of whose chunks is one block of frames. It returns errNoPeer as relay does.
 func (s *Source) relaySiteRequest(ctx context.Context, request *site.Request, yield func(*site.Frame) error) error {
-	asked := &operation{Kind: operationSiteRequest, SiteRequest: site.AppendRequest(nil, request)}
+	asked := &operation{Kind: operationSiteRequest, SiteRequest: site.AppendRequest(nil, request), SiteOpenTimeout: s.getSiteOpenTimeout()}
 	return s.relay(ctx, asked, func(opened *hop) error {
 		defer opened.close()
 		for frames := (site.FrameReader{Request: request}); ; {
@@ -81,17 +116,17 @@ func yieldFrames(frames *site.FrameReader, yield func(*site.Frame) error) error 
 }
 
 // serveSiteRequest answers operationSiteRequest over this node's own path.
-func (s *Source) serveSiteRequest(ctx context.Context, exchange *link.Exchange, body []byte, memory *memoryAccount) error {
+func (s *Source) serveSiteRequest(ctx context.Context, exchange *link.Exchange, asked *operation, memory *memoryAccount) error {
 	member := site.FindMember(s.inner)
 	if member == nil {
 		return errors.ErrUnsupported
 	}
-	request, err := site.DecodeRequest(body)
+	request, err := site.DecodeRequest(asked.SiteRequest)
 	if err != nil {
 		return err
 	}
 	largestFrameBytes := 0
-	err = member.Client.Execute(ctx, request, func(frame *site.Frame) error {
+	err = member.Client.Execute(site.WithOpenTimeout(ctx, asked.SiteOpenTimeout), request, func(frame *site.Frame) error {
 		if addedBytes := frame.MeasureBytes() - largestFrameBytes; addedBytes > 0 {
 			if err := memory.Reserve(3 * addedBytes); err != nil { // It is held as it has arrived, decoded, and encoded again.
 				return err

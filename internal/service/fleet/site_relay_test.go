@@ -14,7 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/engine/stream"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // fakeSite is a source behind a gateway, as one node reaches it. A reply is one frame with a hit count of 7.
@@ -22,15 +21,22 @@ type fakeSite struct {
 	*fakeConnector
 	failure      atomic.Pointer[source.Error]
 	requestCount atomic.Int64
+	// openTimeout holds the result of site.GetOpenTimeout for the last request.
+	openTimeout             atomic.Int64
+	sendsFrameBeforeFailure bool
 }
 
 func (s *fakeSite) GetMember() *site.Member {
 	return &site.Member{Client: s, SourceName: sourceName, CanCount: true}
 }
 
-func (s *fakeSite) Execute(_ context.Context, _ *site.Request, yield func(*site.Frame) error) error {
+func (s *fakeSite) Execute(ctx context.Context, _ *site.Request, yield func(*site.Frame) error) error {
 	s.requestCount.Add(1)
+	s.openTimeout.Store(int64(site.GetOpenTimeout(ctx)))
 	if failure := s.failure.Load(); failure != nil {
+		if s.sendsFrameBeforeFailure {
+			_ = yield(&site.Frame{}) // An empty frame is always accepted.
+		}
 		return failure
 	}
 	batch := &iterator.Batch{IsLast: true, Resumer: iterator.Checkpoints{}}
@@ -72,20 +78,31 @@ func TestNodeThatCannotReachASiteReadsItThroughAnother(t *testing.T) {
 	require.ErrorContains(t, err, errRefused.Detail)
 }
 
-func TestRequestAfterATimeoutOfASiteGoesThroughAnotherNode(t *testing.T) {
+func TestFirstRequestOnASilentPathToASiteGoesThroughAnotherNode(t *testing.T) {
 	sites, countRows := startSiteFleet(t)
 	sites[0].failure.Store(source.Errorf(api.SourceTimeout, "no reply"))
-	_, err := countRows()
-	require.ErrorContains(t, err, "no reply")
-	_, err = countRows()
-	require.NoError(t, err)
-}
-
-func TestFirstRequestOnASilentPathToASiteGoesThroughAnotherNode(t *testing.T) {
-	knownbug.Run(t, "timeout: no reply", func(t *testing.T) {
-		sites, countRows := startSiteFleet(t)
-		sites[0].failure.Store(source.Errorf(api.SourceTimeout, "no reply"))
+	for range 2 {
 		_, err := countRows()
 		require.NoError(t, err)
-	})
+	}
+	assert.EqualValues(t, 1, sites[0].requestCount.Load(), "only the first request waits for the silent path")
+}
+
+func TestSiteThatIsSilentToAllNodesIsNamedAfterAShortAttemptOfAnother(t *testing.T) {
+	sites, countRows := startSiteFleet(t)
+	for _, each := range sites {
+		each.failure.Store(source.Errorf(api.SourceTimeout, "no reply"))
+	}
+	_, err := countRows()
+	require.ErrorContains(t, err, "no reply")
+	assert.EqualValues(t, 1, sites[1].requestCount.Load()+sites[2].requestCount.Load())
+	assert.EqualValues(t, maxRedirectTimeout, sites[1].openTimeout.Load()+sites[2].openTimeout.Load())
+}
+
+func TestSiteReplyThatFallsSilentContinuesThroughAnotherNode(t *testing.T) {
+	sites, countRows := startSiteFleet(t)
+	sites[0].failure.Store(source.Errorf(api.SourceTimeout, "no reply"))
+	sites[0].sendsFrameBeforeFailure = true
+	_, err := countRows()
+	require.NoError(t, err)
 }

@@ -91,6 +91,8 @@ type SourceFailure struct {
 	Source string     `json:"source"`
 	Code   SourceCode `json:"code"`
 	Detail string     `json:"detail"`
+	// IsResultCap is true if the source serves only the first rows of this query, so that a retry cannot reach the others.
+	IsResultCap bool `json:"result_cap,omitempty"`
 	// Sources is set if several sources share a notice. It lists all of them, starting with Source.
 	Sources []string `json:"sources,omitempty"`
 }

@@ -138,10 +138,13 @@ func (p *catchUpPass) readBatches(ctx context.Context, request api.SearchRequest
 			p.state.PageToken = batch.NextPageToken
 			p.recordSummary(batch)
 		} else {
-			p.state.SecondWalk.RecordBatch(batch.Rows, batch.NextPageToken)
+			err = p.state.SecondWalk.RecordBatch(batch.Rows, batch.NextPageToken)
 		}
 		if !p.yield(&CatchUpBatch{Rows: rows}, nil) {
 			return errStopped
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -41,8 +41,9 @@ type ledgerState struct {
 	Query   string    `json:"query"`
 	Sources []string  `json:"sources,omitempty"`
 	Order   api.Order `json:"order"`
-	// ScopeHashBySource holds the hash of the first scope in which each source was read.
+	// ScopeHashBySource holds the hash of the first scope in which each source was read, and IDHashBySource that of its first ledger.SplitIDHash.
 	ScopeHashBySource map[string][]byte `json:"scopes,omitempty"`
+	IDHashBySource    map[string][]byte `json:"id_hashes,omitempty"`
 	// NextPageToken continues the present walk. An iteration that starts elsewhere may revisit pages.
 	NextPageToken string `json:"next_page_token,omitempty"`
 	// IsFromStart is true if the ledger has every row of the present walk.
@@ -154,13 +155,20 @@ func (l *Ledger) recordBatchScopes(batch *Batch) {
 }
 
 func (l *Ledger) recordScope(sourceName, scope string) {
-	if l.state.ScopeHashBySource == nil {
-		l.state.ScopeHashBySource = map[string][]byte{}
+	description, idHash := ledger.SplitIDHash(scope)
+	l.recordFirstHash(&l.state.ScopeHashBySource, sourceName, description)
+	l.recordFirstHash(&l.state.IDHashBySource, sourceName, idHash)
+}
+
+// recordFirstHash stores the hash of the first text of a source that is not empty, and marks the source as rescoped if a later text differs.
+func (l *Ledger) recordFirstHash(hashBySource *map[string][]byte, sourceName, text string) {
+	if *hashBySource == nil {
+		*hashBySource = map[string][]byte{}
 	}
-	switch first, present := l.state.ScopeHashBySource[sourceName], l.rows.HashScope(scope); {
-	case scope == "":
+	switch first, present := (*hashBySource)[sourceName], l.rows.HashScope(text); {
+	case text == "":
 	case first == nil:
-		l.state.ScopeHashBySource[sourceName] = present
+		(*hashBySource)[sourceName] = present
 	case !slices.Equal(first, present):
 		l.rows.MarkRescoped(sourceName)
 	}

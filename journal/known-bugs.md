@@ -26,10 +26,9 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - Under a gateway entry of 62fbb870, an alias misses display names until the entry is printed again.
 
 ### Exports and the web page
-- A ticket's attachments have no natives in a production, and those that could not be read are never requested again.
-- A second walk recognizes a reported result cap by the text of its error.
-- A kill while a repair publishes its manifest can need one more run. The syncs of directories have no automated test.
-- The CSV of a term report lacks its query, sources and time. `allow_incomplete` on the web page covers every source.
+- By reading: a second walk does not know the type of a source behind a gateway. A catch-up therefore does not read its declared order again unless it has ranges or is unverified, and the web page's check only if it is unverified.
+- A kill while a repair publishes its manifest can need one more run.
+- `allow_incomplete` on the web page covers every source.
 - At 360 by 640 pixels, a search scrolls the query box out of view.
 - `download.py` has no lock on Windows.
 
@@ -113,12 +112,10 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K69 | Without `units`, Gitea's omission of all issues or all pull requests may only list the source as unverified. | An attempt was undone. |
 | K71 | Jira, ServiceNow, Graph, Exchange, Gmail and the sign-in providers are tested only against mocks; Amazon S3, Amazon OpenSearch and Elasticsearch not at all. | Not examined. |
 | K75 | The web page's check shows a moved mail as new and its old id as gone, if a page had shown the new id. Rows that were on screen only briefly are listed again. | No fix exists, or an attempt failed. |
-| K76 | If a catch-up's checkpoint is refused, the user must delete two files and cut the export to `byte_count` by hand. | A fix is known. |
 | K77 | A token of an earlier release misses many changes of a source's settings, and then loses rows instead of failing. Pages only "usually" list the source as unverified. | No fix exists, or an attempt failed. |
 | K78 | A search that read a gateway of 0.3.0 or earlier through nodes of another version can miss or repeat rows. | No fix exists, or an attempt failed. |
 | K79 | A stored interleave that filters at a gateway continues in another order. Stored walks over a source without `null_keys` lose Previous, and a search of 0.6.0 fails if a proxy prefix changes. | Not examined. |
 | K80 | An early token gives different rows for large files on processes with different `memory_limit`. | No fix exists, or an attempt failed. |
-| K81 | The manifest falsely says that the scope changed if an IMAP gateway of 0.4.0 or earlier is upgraded during an export. | A fix is known. |
 | K82 | A resumed export of 0.3.0 or earlier reports a saved original as missing if its record was deleted. | No fix exists, or an attempt failed. |
 | K83 | No earlier release reads this one's tokens or gateway protocol, so a rollback loses every new bookmark and checkpoint, and a rolling update fails pages. | Breaks no promise. |
 | K84 | With TLS and HTTP/1.1 clients, a node collapses at ten times its peak: it serves 5 to 7% of the peak, and a second caller loses 63 to 81%. | A fix is known. |

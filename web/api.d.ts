@@ -30,6 +30,7 @@ declare namespace Api {
     source: string;
     code: string;
     detail: string;
+    result_cap?: boolean;
     /** Set if a notice covers several sources. */
     sources?: string[];
   }

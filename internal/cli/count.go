@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -81,7 +82,7 @@ func (f *countFlags) runCount(command *cobra.Command, arguments []string) (err e
 		}
 		err = terminal.WriteJSON(command.OutOrStdout(), last)
 	case last.CountsByTerm != nil:
-		err = f.printTermReport(command, last.Counts)
+		err = f.printTermReport(command, strings.Join(arguments, ""), last.Counts)
 	default:
 		_, err = io.WriteString(command.OutOrStdout(), terminal.FormatCounts(last.Counts))
 	}

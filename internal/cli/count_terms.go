@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/google/renameio/v2"
@@ -89,7 +90,7 @@ func (f *countFlags) buildTermTable(counts *api.Counts) (terminal.TermTable, err
 	}
 }
 
-func (f *countFlags) printTermReport(command *cobra.Command, counts *api.Counts) error {
+func (f *countFlags) printTermReport(command *cobra.Command, query string, counts *api.Counts) error {
 	table, err := f.buildTermTable(counts)
 	if err != nil {
 		return err
@@ -99,7 +100,8 @@ func (f *countFlags) printTermReport(command *cobra.Command, counts *api.Counts)
 		return err
 	}
 	command.PrintErr(terminal.FormatTermTotals(counts))
-	_, err = command.OutOrStdout().Write(export.FormatTermCSV(table.GroupName, table.Cells))
+	report := export.TermReport{GroupName: table.GroupName, Cells: table.Cells, Query: query, Counts: counts, EndTime: time.Now()}
+	_, err = command.OutOrStdout().Write(report.FormatCSV())
 	return err
 }
 

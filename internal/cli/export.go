@@ -128,6 +128,10 @@ func (f *exportFlags) runExport(command *cobra.Command, arguments []string) erro
 		progress.SetDescription("Catching up")
 		progress.Update(rowCount)
 	}
+	options.OnPassRestart = func(directory string, cause error) {
+		progress.Clear()
+		command.PrintErrf("Warning: %s\nThe catch-up starts again. Its earlier files are in %s.\n", terminal.FormatError(cause, ""), terminal.Sanitize(directory))
+	}
 	options.OnRepeat = func(row api.RecordReference) {
 		progress.Clear()
 		command.PrintErr(formatRepeatWarning(row))
@@ -173,6 +177,9 @@ func (f *exportFlags) formatResumeHint(err error, hasStarted bool) string {
 	if errors.Is(err, export.ErrNotFinished) {
 		return "\nRun the command without --catch-up first."
 	}
+	if errors.Is(err, export.ErrPassRefused) {
+		return "\nAdd --catch-up to start the catch-up again."
+	}
 	if errors.Is(err, export.ErrOriginalFailed) {
 		return hint + " Add --allow-incomplete to finish without the originals that fail."
 	}
@@ -184,10 +191,6 @@ func (f *exportFlags) formatResumeHint(err error, hasStarted bool) string {
 	}
 	switch problem, ok := errors.AsType[*api.Problem](err); {
 	case ok && problem.Code == api.CodeInvalidToken:
-		if f.options.CatchUp {
-			return "\nThe catch-up is unfinished. Resume it against a server that has the token key of its checkpoint, or delete " +
-				"FILE.checkpoint and FILE.catch-up.partial to start it again."
-		}
 		return "\nThe export is unfinished. Resume it against a server that has the token key of its checkpoint, or delete the output file to start again."
 	case ok && len(problem.Sources) > 0:
 		return hint + " Add --drop-sources to leave a source out." + formatRestartHint(problem.Sources, "The rows that the file has are not written again.")

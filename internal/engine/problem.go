@@ -65,7 +65,7 @@ func newOverloadedProblem() *api.Problem {
 }
 
 func newSourceFailure(name string, err *source.Error) api.SourceFailure {
-	return api.SourceFailure{Source: name, Code: err.Code, Detail: err.Detail}
+	return api.SourceFailure{Source: name, Code: err.Code, Detail: err.Detail, IsResultCap: err.IsResultCap}
 }
 
 func newForbiddenFailure(name string) api.SourceFailure {

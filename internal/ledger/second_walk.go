@@ -2,11 +2,12 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/record"
 )
 
 // A pass reads every source in the order interleave. A second walk, by time and without ranges, covers the sources for
@@ -18,9 +19,12 @@ const SecondWalkOrder = api.OrderOldest
 var (
 	refusalCodes = []api.ErrorCode{api.CodeInvalidRequest, api.CodeInvalidQuery, api.CodeTokenBudgetExceeded, api.CodeSourceFailed}
 	outageCodes  = []api.SourceCode{api.SourceTimeout, api.SourceUnreachable, api.SourceRateLimited}
-	// resultCapDetails identify the failure of a source whose cursors cannot reach its end, so that ranges are its only access path.
-	resultCapDetails = []string{"as under a result cap", "response.max_results is "}
+	// uncappedTypes are the types of sources whose protocol has no result cap.
+	uncappedTypes = []string{"imap", "mysql", "opensearch", "postgres"}
 )
+
+// ErrGroupChanged ends the stream of a group that no longer needs one of its sources. Run then continues with the others.
+var ErrGroupChanged = errors.New("the group of the second walk has changed")
 
 // SecondWalk is the stored progress of a second walk. It reads its sources in groups, since a token has space for only so many cursors.
 type SecondWalk struct {
@@ -36,25 +40,53 @@ type SecondWalk struct {
 	RowCounts map[string]int64 `json:"row_counts,omitempty"`
 	// IsReversed is true once the sources whose walk was short are read in the opposite order.
 	IsReversed bool `json:"reversed,omitempty"`
+	// ProbedSources are read in that order only up to their first row with a time, and FinishedProbes have reached it.
+	ProbedSources  []string `json:"probed_sources,omitempty"`
+	FinishedProbes []string `json:"finished_probes,omitempty"`
 }
 
-// RecordBatch follows each batch of the present group. rows includes those that the ledger has.
-func (w *SecondWalk) RecordBatch(rows []api.Row, nextPageToken string) {
+// RecordBatch follows each batch of the present group. rows includes those that the ledger has. If it returns ErrGroupChanged, the
+// caller stores the rows and then returns that error to Run.
+func (w *SecondWalk) RecordBatch(rows []api.Row, nextPageToken string) error {
 	if w.RowCounts == nil {
 		w.RowCounts = map[string]int64{}
 	}
+	finishedCount := len(w.FinishedProbes)
 	for index := range rows {
-		w.RowCounts[rows[index].Source]++
+		name := rows[index].Source
+		w.RowCounts[name]++
+		if slices.Contains(w.ProbedSources, name) && !slices.Contains(w.FinishedProbes, name) && hasTime(&rows[index]) {
+			w.FinishedProbes = append(w.FinishedProbes, name)
+		}
 	}
 	w.PageToken = cmp.Or(nextPageToken, w.PageToken)
+	if len(w.FinishedProbes) > finishedCount && nextPageToken != "" {
+		return ErrGroupChanged
+	}
+	return nil
+}
+
+func hasTime(row *api.Row) bool {
+	var valueByName map[string]json.RawMessage
+	_ = json.Unmarshal(row.Fields, &valueByName) // Fields that are no object have no time.
+	_, isTime := record.ParseRFC3339([]byte(record.FormatValue(valueByName["time"])))
+	return isTime
 }
 
 // reverseShortWalks selects the sources that have given fewer rows than in first, as at a result cap, which a source need not
-// report. Rows without a time may then lie at the end that the walk has not reached.
+// report. Rows without a time may then lie at the end that the walk has not reached. A cap can also follow the last match with a
+// time, so it probes that end of each other source that can have one, if the ranges of first have omitted such rows.
 func (w *SecondWalk) reverseShortWalks(first *FirstWalk) {
-	w.IsReversed, w.Sources = true, slices.DeleteFunc(slices.Clone(w.WalkedSources), func(name string) bool {
-		return w.RowCounts[name] >= first.RowCounts[name]
-	})
+	w.IsReversed = true
+	for _, source := range first.Summary.Sources {
+		switch name := source.Source; {
+		case !slices.Contains(w.WalkedSources, name):
+		case w.RowCounts[name] < first.RowCounts[name]:
+			w.Sources = append(w.Sources, name)
+		case source.ReadsByRanges && !slices.Contains(uncappedTypes, source.Type):
+			w.Sources, w.ProbedSources = append(w.Sources, name), append(w.ProbedSources, name)
+		}
+	}
 	w.WalkedSources = slices.DeleteFunc(w.WalkedSources, func(name string) bool { return slices.Contains(w.Sources, name) })
 	w.Sources, w.CappedSources = append(w.Sources, w.CappedSources...), nil
 }
@@ -132,6 +164,9 @@ func (w *SecondWalk) Run(first *FirstWalk, dropSources []string, readGroup func(
 			request.Sources, request.DropSources = slices.Concat(w.Sources, fieldSources), slices.Concat(request.DropSources, fieldSources)
 			err = readGroup(request)
 		}
+		if errors.Is(err, ErrGroupChanged) {
+			continue
+		}
 		if err != nil && !isLastingFailure(err) {
 			return err
 		}
@@ -159,7 +194,7 @@ func (w *SecondWalk) buildRequest(query string, dropSources []string) api.Search
 		}
 	}
 	for _, name := range w.Sources {
-		if slices.Contains(dropSources, name) {
+		if slices.Contains(dropSources, name) || slices.Contains(w.FinishedProbes, name) {
 			request.DropSources = append(request.DropSources, name)
 		}
 	}
@@ -183,18 +218,19 @@ func isLastingFailure(err error) bool {
 // recordGroup takes the result of the present group. source_failed follows the rows of every source that it does not name.
 func (w *SecondWalk) recordGroup(dropSources []string, err error) {
 	var failures []api.SourceFailure
+	isRefused := false
 	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
-		if failures = problem.Sources; problem.Code != api.CodeSourceFailed || len(failures) == 0 {
-			return
-		}
+		failures, isRefused = problem.Sources, problem.Code != api.CodeSourceFailed || len(problem.Sources) == 0
 	}
 	for _, name := range w.Sources {
 		index := slices.IndexFunc(failures, func(failure api.SourceFailure) bool { return failure.Source == name })
 		switch {
-		case slices.Contains(dropSources, name):
+		case slices.Contains(w.FinishedProbes, name):
+			w.WalkedSources = append(w.WalkedSources, name)
+		case isRefused || slices.Contains(dropSources, name):
 		case index < 0:
 			w.WalkedSources = append(w.WalkedSources, name)
-		case slices.ContainsFunc(resultCapDetails, func(detail string) bool { return strings.Contains(failures[index].Detail, detail) }):
+		case failures[index].IsResultCap:
 			w.CappedSources = append(w.CappedSources, name)
 		}
 	}

@@ -57,19 +57,21 @@ func TestSecondWalkReadsAnyNumberOfSourcesWithTheFieldsOfAllAcrossOutages(t *tes
 		walk = new(SecondWalk)
 		require.NoError(t, json.Unmarshal(stored, walk))
 	}
-	assert.Equal(t, expected, readNames)
+	assert.Equal(t, slices.Concat(expected, expected), readNames, "each source in both orders")
 	assert.Empty(t, first.ListUncheckedSources(walk))
 }
 
 func TestSourceWhoseSecondWalkDidNotEndIsUnchecked(t *testing.T) {
 	first, names := newFirstWalk(2)
+	capped := newFailure(api.SourceInvalidResponse, "")
+	capped.Sources[0].IsResultCap = true
 	for _, scenario := range []struct {
 		err                   error
 		dropSources, expected []string
 	}{
 		{err: newFailure(api.SourceInvalidResponse, "status 401"), expected: names[1:]},
 		{err: newFailure("a code of a later release", ""), expected: names[1:]},
-		{err: newFailure(api.SourceInvalidResponse, "its cursors end before its last row, as under a result cap")},
+		{err: capped},
 		{dropSources: names[:1], expected: names[:1]},
 		{dropSources: names, expected: names},
 		{err: api.NewProblem(api.CodeInvalidQuery, "invalid"), expected: names},
@@ -79,4 +81,21 @@ func TestSourceWhoseSecondWalkDidNotEndIsUnchecked(t *testing.T) {
 		require.NoError(t, walk.Run(first, scenario.dropSources, func(api.SearchRequest) error { return scenario.err }))
 		assert.ElementsMatch(t, scenario.expected, first.ListUncheckedSources(walk), scenario)
 	}
+}
+
+func TestProbeOfTheOppositeOrderDropsEachSourceAtItsFirstRowWithATime(t *testing.T) {
+	first, names := newFirstWalk(2)
+	walk := first.NewSecondWalk()
+	var droppedNames [][]string
+	require.NoError(t, walk.Run(first, nil, func(request api.SearchRequest) error {
+		if request.Order == SecondWalkOrder {
+			return nil
+		}
+		droppedNames = append(droppedNames, request.DropSources)
+		return walk.RecordBatch([]api.Row{
+			{Source: names[1], Fields: []byte(`{}`)}, {Source: names[len(droppedNames)-1], Fields: []byte(`{"time":"2024-03-01T08:00:00Z"}`)},
+		}, "token")
+	}))
+	assert.Equal(t, [][]string{nil, names[:1]}, droppedNames)
+	assert.Empty(t, first.ListUncheckedSources(walk))
 }

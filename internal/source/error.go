@@ -26,6 +26,8 @@ type Error struct {
 	IsConnectionFailure bool
 	// IsInternalError is true for HTTP status 500, with which a healthy server also answers the request for one damaged row.
 	IsInternalError bool
+	// IsResultCap is that of api.SourceFailure.
+	IsResultCap bool
 }
 
 // Errorf returns an Error with a formatted detail.

@@ -2,6 +2,8 @@ package source
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"sync"
 )
@@ -11,6 +13,11 @@ type ScopeDescriber interface {
 	// DescribeScope returns one sentence for investigators and export manifests, such as "the folder INBOX of the
 	// account archive on mail.example". It follows from the configuration alone, and holds no credential.
 	DescribeScope() string
+}
+
+// FormatIDRemark returns the end of the scope of a source in which settings decide which record an id names. ledger.SplitIDHash reads it.
+func FormatIDRemark(settings ...string) string {
+	return fmt.Sprintf(" (ids %.4x)", sha256.Sum256(fmt.Appendf(nil, "%q", settings)))
 }
 
 // ScopeFetcher is implemented by a connector whose scope is configured in another process.

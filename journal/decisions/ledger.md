@@ -66,4 +66,4 @@ One catch-up of an `interleave` of the same rows, with its second walk, took 44 
 - A bare HTTP client, and `fedsearch search`, have no ledger.
 - A delivered mail that is moved ahead of the position comes again under its new id. Until the walk ends, that equals a copy. A later pass counts the old id as missing, which equals a deleted copy.
 - The pages of the web page, unlike its export, take two rows with one id for one. They say that they have left a row out.
-- A pass takes other records with the same ids and scope for edits.
+- A pass takes the records of another server with the same ids and scope for edits.

@@ -57,11 +57,6 @@ func (e *exporter) capturePassState() {
 	}
 }
 
-func (e *exporter) refusePass(path, reason string) error {
-	return fmt.Errorf("file %q %s; delete %q and %q to start the catch-up again",
-		path, reason, GetCheckpointPath(e.OutputPath), e.OutputPath+spoolSuffix)
-}
-
 // resumePass sets the state from the checkpoint of a pass. If that pass has published manifest, it only verifies the output.
 func (e *exporter) resumePass(saved *checkpoint, manifest *Manifest, search Search) error {
 	pass, checkpointPath := saved.Pass, GetCheckpointPath(e.OutputPath)
@@ -75,11 +70,11 @@ func (e *exporter) resumePass(saved *checkpoint, manifest *Manifest, search Sear
 	isUnpublished := len(manifest.CatchUps) == pass.Number-1 && pass.Base == manifest.Content
 	switch {
 	case !saved.isEqual(search) || !isPublished && !isUnpublished:
-		return e.refusePass(checkpointPath, "belongs to another export")
+		return refusePass(checkpointPath, "belongs to another export")
 	case saved.RowCounts == nil || saved.IsDropped == nil:
-		return e.refusePass(checkpointPath, "is damaged")
+		return refusePass(checkpointPath, "is damaged")
 	case (len(pass.Seen) > 0 || saved.PageToken != "" && manifest.RowCount > 0) && hashPassState(pass.Seen) != pass.SeenSHA256:
-		return e.refusePass(checkpointPath, "is damaged")
+		return refusePass(checkpointPath, "is damaged")
 	}
 	e.state, e.isStarted = *saved, true
 	return nil
@@ -87,7 +82,8 @@ func (e *exporter) resumePass(saved *checkpoint, manifest *Manifest, search Sear
 
 // runCatchUp starts or resumes a pass over the finished export of base, and returns the new manifest.
 func (e *exporter) runCatchUp(ctx context.Context, base *Manifest) (manifest *Manifest, err error) {
-	if e.state.Pass == nil {
+	isResumed := e.state.Pass != nil
+	if !isResumed {
 		if err := e.startPass(base); err != nil {
 			return nil, err
 		}
@@ -95,7 +91,9 @@ func (e *exporter) runCatchUp(ctx context.Context, base *Manifest) (manifest *Ma
 	pass := e.state.Pass
 	e.base, manifest = base, base
 	if pass.Appended == nil {
-		if err := e.readAndAppend(ctx); err != nil {
+		if err := e.readAndAppend(ctx); isResumed && hasProblemCode(err, api.CodeInvalidToken) {
+			return nil, fmt.Errorf("%w: %w", ErrPassRefused, err)
+		} else if err != nil {
 			return nil, err
 		}
 	}
@@ -158,7 +156,7 @@ func (e *exporter) readAndAppend(ctx context.Context) (err error) {
 func (e *exporter) openSpool() (err error) {
 	path := e.OutputPath + spoolSuffix
 	if e.state.ByteCount > 0 && !fileExists(path) {
-		return e.refusePass(path, "is missing")
+		return refusePass(path, "is missing")
 	}
 	if e.sink, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode); err != nil {
 		return err
@@ -167,7 +165,7 @@ func (e *exporter) openSpool() (err error) {
 		return err
 	}
 	if fmt.Sprintf("%x", e.digest.Sum(nil)) != e.state.SHA256 {
-		return e.refusePass(path, "has changed since it was written")
+		return refusePass(path, "has changed since it was written")
 	}
 	return e.sink.Truncate(e.state.ByteCount)
 }
@@ -188,7 +186,7 @@ func (e *exporter) loadExportedRows(ctx context.Context, known *ledger.Ledger) e
 		e.withheld.addRow(row.RecordReference, row.fields)
 	}
 	if seen := e.state.Pass.Seen; len(seen) > 0 && known.RestorePassState(seen) != nil {
-		return e.refusePass(GetCheckpointPath(e.OutputPath), "is damaged")
+		return refusePass(GetCheckpointPath(e.OutputPath), "is damaged")
 	}
 	return nil
 }
@@ -235,11 +233,11 @@ func (e *exporter) copySecondWalkRows(ctx context.Context, request api.SearchReq
 		if err != nil {
 			return err
 		}
-		e.state.Pass.SecondWalk.RecordBatch(batch.Rows, batch.NextPageToken) // A failed write saves no state.
+		groupErr := e.state.Pass.SecondWalk.RecordBatch(batch.Rows, batch.NextPageToken) // A failed write saves no state.
 		if err := e.writeRows(batch); err != nil {
 			return err
 		}
-		if err := e.recordProgress(); err != nil {
+		if err := cmp.Or(e.recordProgress(), groupErr); err != nil {
 			return err
 		}
 	}

@@ -60,13 +60,7 @@ func (e *exporter) appendSpool(ctx context.Context, outputDigest hash.Hash) erro
 	if err != nil {
 		return err
 	}
-	first := e.describeFirstWalk()
-	if first.Summary.Sources == nil { // buildManifest has asked for an explanation instead.
-		for _, searched := range manifest.SourcesSearched {
-			first.Summary.Sources = append(first.Summary.Sources, api.ExportedSource{SourceExplanation: api.SourceExplanation{Source: searched.Source, Searched: true}})
-		}
-	}
-	result := e.ledger.FinishPass(first, &e.state.Pass.SecondWalk.SecondWalk)
+	result := e.ledger.FinishPass(e.describeFirstWalk(), &e.state.Pass.SecondWalk.SecondWalk)
 	appender := &passAppender{exporter: e, manifest: manifest, targetByMove: map[moveKey]api.RecordReference{}, pass: &CatchUp{
 		StartedAt: e.state.StartedAt, AfterRow: e.base.RowCount, UncheckedSources: result.UncheckedSources,
 		SecondWalkSources: e.state.Pass.SecondWalk.WalkedSources,

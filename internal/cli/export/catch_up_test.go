@@ -136,10 +136,13 @@ func TestCatchUpResumesFromEveryCrashState(t *testing.T) {
 		checkpointPath, manifestPath, spoolPath := GetCheckpointPath(f.OutputPath), GetManifestPath(f.OutputPath), f.OutputPath+spoolSuffix
 		f.interruptExport()
 		inWalk := f.readFiles()
-		f.handler.Intercept(nil, apitest.Reply(overloaded)) // The request after the walk fails.
-		f.requireFailure("overloaded")
+		changesPath := f.OutputPath + ".catch-up-1.jsonl" // It is written after the checkpoint at the end of the walk.
+		require.NoError(t, os.Mkdir(changesPath, directoryMode))
+		f.requireFailure(changesPath)
+		require.NoError(t, os.Remove(changesPath))
+		f.writeFile(f.OutputPath, inWalk[f.OutputPath])
 		afterWalk := f.readFiles()
-		f.handler.Intercept(nil, apitest.Reply(overloaded)) // The first download fails.
+		f.handler.Intercept(apitest.Reply(overloaded)) // The first download fails.
 		f.requireFailure("overloaded")
 		afterAppend := f.readFiles()
 		expected, final := f.runExport(), f.readFiles()
@@ -182,11 +185,6 @@ func TestCatchUpResumesFromEveryCrashState(t *testing.T) {
 }
 
 func TestCatchUpChangesNoFileWhenItRefuses(t *testing.T) {
-	editFile := func(f *fixture, path, old, replacement string) {
-		content := f.readFiles()[path]
-		require.Contains(f, string(content), old)
-		f.writeFile(path, bytes.Replace(content, []byte(old), []byte(replacement), 1))
-	}
 	for _, scenario := range []struct {
 		message string
 		prepare func(f *fixture)
@@ -201,29 +199,16 @@ func TestCatchUpChangesNoFileWhenItRefuses(t *testing.T) {
 		}},
 		{"another search", func(f *fixture) { f.Request.Query = "other" }},
 		{"another search", func(f *fixture) { f.interruptExport(); f.Request.Order = api.OrderOldest }},
-		{`rows.jsonl" has changed`, func(f *fixture) { editFile(f, f.OutputPath, "Invoice", "Receipt") }},
+		{`rows.jsonl" has changed`, func(f *fixture) { f.editFile(f.OutputPath, "Invoice", "Receipt") }},
 		{`rows.jsonl" has changed`, func(f *fixture) {
 			f.interruptExport()
 			f.writeFile(f.OutputPath, append(f.readFiles()[f.OutputPath], "notes"...))
 		}},
-		{itemsSuffix + `" has changed`, func(f *fixture) { editFile(f, f.OutputPath+itemsSuffix, `"id":"1"`, `"id":"9"`) }},
+		{itemsSuffix + `" has changed`, func(f *fixture) { f.editFile(f.OutputPath+itemsSuffix, `"id":"1"`, `"id":"9"`) }},
 		{itemsSuffix + ": no such file", func(f *fixture) { require.NoError(f, os.Remove(f.OutputPath+itemsSuffix)) }},
-		{`catch-up-1.jsonl" has changed`, func(f *fixture) { f.runExport(); editFile(f, f.OutputPath+".catch-up-1.jsonl", "missing", "present") }},
+		{`catch-up-1.jsonl" has changed`, func(f *fixture) { f.runExport(); f.editFile(f.OutputPath+".catch-up-1.jsonl", "missing", "present") }},
 		{`catch-up-1.jsonl" exists`, func(f *fixture) { f.writeFile(f.OutputPath+".catch-up-1.jsonl", []byte("notes")) }},
 		{spoolSuffix + `" exists`, func(f *fixture) { f.writeFile(f.OutputPath+spoolSuffix, []byte("notes")) }},
-		{spoolSuffix + `" has changed`, func(f *fixture) { f.interruptExport(); editFile(f, f.OutputPath+spoolSuffix, "copy", "coda") }},
-		{spoolSuffix + `" is missing`, func(f *fixture) { f.interruptExport(); require.NoError(f, os.Remove(f.OutputPath+spoolSuffix)) }},
-		{`checkpoint" is damaged`, func(f *fixture) {
-			f.interruptExport()
-			editFile(f, GetCheckpointPath(f.OutputPath), `"seen": "g`, `"seen": "/`)
-		}},
-		{`checkpoint" belongs to another export`, func(f *fixture) {
-			other := newFixture(f.T, "rows.jsonl", 5)
-			other.runExport()
-			other.CatchUp = true
-			other.interruptExport()
-			f.writeFile(GetCheckpointPath(f.OutputPath), other.readFiles()[GetCheckpointPath(other.OutputPath)])
-		}},
 	} {
 		f := newChangedExport(t, "rows.jsonl", keepDefaults)
 		scenario.prepare(f)
@@ -274,7 +259,7 @@ func TestCatchUpCompletesASourceThatTheExportDropped(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
 	f.interruptExport()
 	f.Request.DropSources = []string{"mail"}
-	f.handler.Intercept(nil, apitest.Reply(api.ExportLine{End: true}))
+	f.handler.Intercept(nil, apitest.Reply(f.handler.BuildEndLine("mail")))
 	require.False(t, f.runExport().Complete)
 	f.CatchUp, f.Request.DropSources = true, nil
 	manifest := f.runExport()
@@ -303,7 +288,7 @@ func TestCatchUpOfAnInterleaveAlsoReadsADeclaredSourceByTime(t *testing.T) {
 	for _, failure := range []*api.Problem{nil, newSourceProblem(api.SourceTimeout), refusal} {
 		f := newFixture(t, "rows.jsonl", 2)
 		f.handler.Sources = []api.ExportedSource{describeSource("mail", api.StatusExhausted)}
-		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Sortable: true}}}))
+		f.handler.SourceList = []api.SourceInfo{{Name: "mail", Sortable: true}}
 		f.runExport()
 		firstWalk := apitest.Reply(f.handler.ListExportLines(1)...) // It misses row 0, and the rows from 2 on.
 		f.CatchUp, f.handler.Rows = true, apitest.NewHandler(5).Rows
@@ -335,4 +320,18 @@ func TestCatchUpComparesByAScopeThatOnlyItsStreamStates(t *testing.T) {
 	f.CatchUp, f.handler.Sources[0].Scope = true, "the directory b"
 	f.handler.Rows[0].Fields = json.RawMessage(`{"subject":"another"}`)
 	assert.Equal(t, [][3]int64{{1, 1, 0}}, listPassCounts(f.runExport()))
+}
+
+func TestCatchUpAddsAnotherRecordOnlyAfterTheIDsAreRedefined(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 2)
+	f.setSourceState("the table a", api.StatusExhausted)
+	f.runExport()
+	f.CatchUp = true
+	for index, scope := range []string{"the table a (ids 0a1b2c3d)", "the table a (ids 0a1b2c3d)", "the table a (ids 1a1b2c3d)"} {
+		f.setSourceState(scope, api.StatusExhausted)
+		f.handler.Rows[0].Fields = fmt.Appendf(nil, `{"subject":"version %d"}`, index)
+		f.runExport()
+	}
+	f.CatchUp = false
+	assert.Equal(t, [][3]int64{{0, 0, 0}, {0, 0, 0}, {1, 1, 0}}, listPassCounts(f.runExport()))
 }

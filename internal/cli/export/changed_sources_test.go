@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // overridePath makes handler answer the requests for path in later runs.
@@ -46,9 +45,9 @@ func TestScopeThatChangesDuringAnExportMakesItIncomplete(t *testing.T) {
 		{"the table t on a, without the rows that row-level security hides", "the table t on a", false},
 	} {
 		f := newFixture(t, "rows.jsonl", 7)
-		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scenario.earlier}}}))
+		f.handler.SourceList = []api.SourceInfo{{Name: "mail", Scope: scenario.earlier}}
 		f.interruptExport()
-		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scenario.later}}}))
+		f.handler.SourceList = []api.SourceInfo{{Name: "mail", Scope: scenario.later}}
 		assert.Equal(t, scenario.isComplete, f.runExport().Complete, scenario)
 		assert.Equal(t, []string{scenario.earlier}, f.runExport().SourcesSearched[1].EarlierScopes)
 	}
@@ -62,16 +61,8 @@ func (f *fixture) setSourceState(scope string, status api.SourceStatus) {
 // setSourceInfo is setSourceState for any info, whose name and type it sets.
 func (f *fixture) setSourceInfo(info api.SourceInfo, status api.SourceStatus) {
 	info.Name, info.Type = "mail", "imap"
-	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
-		switch request.URL.Path {
-		case "/v1/sources":
-			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{info}})(writer, request)
-		case "/v1/explain":
-			apitest.Reply(api.Explanation{Sources: []api.SourceExplanation{{Source: "mail", Searched: true, Status: status}}})(writer, request)
-		default:
-			f.handler.ServeHTTP(writer, request)
-		}
-	})
+	f.handler.SourceList, f.handler.Explanations = []api.SourceInfo{info}, []api.SourceExplanation{{Source: "mail", Searched: true, Status: status}}
+	f.overridePath("/v1/explain", apitest.Reply(api.Explanation{Sources: f.handler.Explanations})) // It uses up no interceptor.
 }
 
 func TestRevertedScopeCountsOnlyIfARunCouldReadIt(t *testing.T) {
@@ -120,14 +111,21 @@ func TestStaleScopeOfAnUnreachableGatewayIsNoChange(t *testing.T) {
 	}
 }
 
-func TestExportAcrossTheUpgradeOfAnIMAPGatewayIsComplete(t *testing.T) {
-	knownbug.Run(t, "the scope of source mail changed", func(t *testing.T) {
+// The earlier scope is the same for every list of two mailboxes.
+func TestExportAcrossTheUpgradeOfAnIMAPGatewayNeedsACatchUp(t *testing.T) {
+	for earlierScope, expected := range map[string]string{
+		"all folders of 2 listed mailboxes on mail.example":                 "the mailboxes of source mail cannot be compared with those of an earlier release",
+		"all folders of 3 listed mailboxes on mail.example":                 "the scope of source mail changed during the export",
+		"all folders of 2 listed mailboxes (list 1123abcd) on mail.example": "the scope of source mail changed during the export",
+	} {
 		f := newFixture(t, "rows.jsonl", 7)
-		f.setSourceState("all folders of 2 listed mailboxes on mail.example", api.StatusActive)
+		f.setSourceState(earlierScope, api.StatusActive)
 		f.interruptExport()
 		f.setSourceState("all folders of 2 listed mailboxes (list 0123abcd) on mail.example", api.StatusActive)
+		assert.Equal(t, []string{expected}, f.runExport().IncompleteReasons)
+		f.CatchUp = true
 		assert.Empty(t, f.runExport().IncompleteReasons)
-	})
+	}
 }
 
 func TestChangedScopeIsCompleteOnlyAfterARestart(t *testing.T) {
@@ -154,7 +152,7 @@ func TestRetiredSourceWithoutContentLacksNoOriginal(t *testing.T) {
 	f.handler.Rows[0].Source = "chat"
 	f.interruptExport()
 	f.handler.Rows[0].Source = "mail"
-	f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: true}}}))
+	f.handler.SourceList = []api.SourceInfo{{Name: "mail", HasContent: true}}
 	manifest := f.runExport()
 	assert.True(t, manifest.Complete)
 	assert.EqualValues(t, 1, manifest.Originals.RowOnlyCount)
@@ -242,7 +240,7 @@ func TestRecordOfAnotherScopeIsNotTheOriginalOfItsRow(t *testing.T) {
 			f := newFixture(t, fileName, 2)
 			setScope := func(scope string) {
 				fields := map[string]api.FieldInfo{"subject": {Type: "text"}, "tags": {Type: "keyword"}, "amount": {Type: "number"}, "notes": {Type: "text"}}
-				f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Scope: scope, HasContent: true, Fields: fields}}}))
+				f.handler.SourceList = []api.SourceInfo{{Name: "mail", Scope: scope, HasContent: true, Fields: fields}}
 			}
 			setScope("project alpha")
 			f.handler.Rows[1].Fields = json.RawMessage(`{"subject":"=1+2","tags":["a","b"],"amount":1.50}`)
@@ -259,7 +257,7 @@ func TestRecordOfAnotherScopeIsNotTheOriginalOfItsRow(t *testing.T) {
 
 func TestSourceWithoutContentThatIsRetiredAfterTheExportLacksNoOriginal(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
-	f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Type: "postgres"}}}))
+	f.handler.SourceList = []api.SourceInfo{{Name: "mail", Type: "postgres"}}
 	f.runExport()
 	f.SaveOriginals = true
 	f.handler.Rows = nil
@@ -286,7 +284,7 @@ func TestRerunSavesTheOriginalsOfASourceThatHasGainedThem(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 2)
 	f.SaveOriginals = true
 	for index, hasContent := range []bool{false, true} {
-		f.overridePath("/v1/sources", apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: hasContent}}}))
+		f.handler.SourceList = []api.SourceInfo{{Name: "mail", HasContent: hasContent}}
 		assert.EqualValues(t, 2*index, f.runExport().Originals.FileCount)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -104,10 +105,20 @@ func (e *exporter) saveCheckpoint() error {
 	return e.writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state)
 }
 
+// readCheckpoint returns nil if there is none. A malformed one beside a spool is that of a pass.
+func (e *exporter) readCheckpoint(isOutputCreated bool) (*checkpoint, error) {
+	path := GetCheckpointPath(e.OutputPath)
+	saved, err := readJSONFile[checkpoint](path, checkpointVersion, checkpointVersion3, checkpointVersion2, checkpointVersion1)
+	if errors.Is(err, errMalformedFile) && !isOutputCreated && fileExists(e.OutputPath+spoolSuffix) {
+		return nil, refusePass(path, "is damaged")
+	}
+	return saved, err
+}
+
 // restoreState sets the state from the files of an earlier run. It returns the manifest if the export has one, also
 // during a catch-up.
 func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest, error) {
-	saved, err := readJSONFile[checkpoint](GetCheckpointPath(e.OutputPath), checkpointVersion, checkpointVersion3, checkpointVersion2, checkpointVersion1)
+	saved, err := e.readCheckpoint(isOutputCreated)
 	if err != nil {
 		return nil, err
 	}

@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
 )
 
 func TestCSVHasNoFormulaUnderAnotherSeparator(t *testing.T) {
@@ -38,4 +41,14 @@ func TestCSVKeepsBothMembersOfOneNameAndMarksEveryControlCharacter(t *testing.T)
 	f.handler.Rows[0].Fields = json.RawMessage(`{"amount":1,"amount":2,"text":"\u0085a"}`)
 	f.runExport()
 	assert.Contains(t, string(f.readFiles()[f.OutputPath]), ",2,\"'\u0085a\","+`"{""amount"":1}"`)
+}
+
+func TestTermCSVWithoutHitsStatesItsSearch(t *testing.T) {
+	counts := &api.Counts{
+		CountsBySource: map[string]int64{"mail": 0, "chat": 0, "share": 0},
+		SkippedSources: []api.SourceFailure{{Source: "logs"}}, UnavailableSources: []api.SourceFailure{{Source: "share"}},
+	}
+	report := TermReport{Query: "-draft", GroupName: "source", Counts: counts, EndTime: time.Date(2024, time.March, 1, 9, 0, 0, 0, time.FixedZone("", 3600))}
+	assert.Equal(t, "term,source,count,unique_count,query,sources_searched,sources_not_searched,counted_at\r\n"+
+		`"","",0,0,"'-draft","chat, mail","logs, share","2024-03-01T08:00:00Z"`+"\r\n", string(report.FormatCSV()))
 }

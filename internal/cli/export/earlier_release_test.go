@@ -17,7 +17,7 @@ import (
 func newExportWithoutReceipts(t *testing.T, original string) *fixture {
 	f := newFixture(t, "rows.jsonl", 1)
 	f.SaveOriginals = true
-	f.handler.Intercept(nil, nil, apitest.Reply(overloaded))
+	f.handler.Intercept(nil, apitest.Reply(overloaded))
 	f.requireFailure("overloaded")
 	saved, err := readJSONFile[checkpoint](GetCheckpointPath(f.OutputPath), checkpointVersion)
 	require.NoError(t, err)
@@ -37,14 +37,14 @@ func TestOriginalWithoutReceiptIsListedIfItEqualsItsDownload(t *testing.T) {
 func TestOriginalWithoutReceiptIsListedAfterItsRecordIsDeleted(t *testing.T) {
 	knownbug.Run(t, "rows whose original was not saved: 1", func(t *testing.T) {
 		f := newExportWithoutReceipts(t, apitest.FormatOriginal("0"))
-		f.handler.Intercept(nil, apitest.Reply(api.NewProblem(api.CodeNotFound, "the record was deleted")))
+		f.handler.Intercept(apitest.Reply(api.NewProblem(api.CodeNotFound, "the record was deleted")))
 		assert.Empty(t, f.runExport().IncompleteReasons)
 	})
 }
 
 func TestEditedOriginalWithoutReceiptIsNotListedAfterItsRecordIsDeleted(t *testing.T) {
 	f := newExportWithoutReceipts(t, apitest.FormatOriginal("0")+"a line that a user added")
-	f.handler.Intercept(nil, apitest.Reply(api.NewProblem(api.CodeNotFound, "the record was deleted")))
+	f.handler.Intercept(apitest.Reply(api.NewProblem(api.CodeNotFound, "the record was deleted")))
 	assert.False(t, f.runExport().Complete)
 	assert.Nil(t, f.readItems()[0].Original)
 }

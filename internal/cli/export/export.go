@@ -60,6 +60,8 @@ type Options struct {
 	OnProgress func(rowCount int64)
 	// OnPassProgress replaces OnProgress during a catch-up. It receives the number of rows that the pass has read in this run.
 	OnPassProgress func(rowCount int64)
+	// OnPassRestart, if set, receives the directory into which a catch-up has moved the files of a pass that cannot continue, and the cause.
+	OnPassRestart func(directory string, cause error)
 	// OnRepeat, if set, receives the first row of each source that the walk has repeated without a mark. The row is dropped.
 	OnRepeat func(row api.RecordReference)
 	// OnOriginalsProgress, if set, receives the number of rows whose originals have been dealt with, and of all rows.
@@ -134,10 +136,32 @@ func runExport(ctx context.Context, server *client.Client, options Options, form
 	}
 	defer func() { err = errors.Join(err, closeOutput(output)) }()
 
-	e := &exporter{Options: options, server: server.WithLedger(nil), output: output, sink: output, digest: sha256.New()}
-	manifest, err = e.restoreState(options.describeSearch(format), isCreated)
+	newExporter := func() *exporter {
+		return &exporter{Options: options, server: server.WithLedger(nil), output: output, sink: output, digest: sha256.New()}
+	}
+	e, search := newExporter(), options.describeSearch(format)
+	manifest, err = e.advance(ctx, search, isCreated)
+	if cause := err; errors.Is(cause, ErrPassRefused) && (e.CatchUp || e.Selection != nil) { // The pass of a selection needs no option.
+		directory, err := e.setPassAside(search)
+		if err != nil {
+			return nil, err
+		}
+		if e.OnPassRestart != nil {
+			e.OnPassRestart(directory, cause)
+		}
+		return newExporter().advance(ctx, search, false)
+	}
+	if err != nil && isCreated && !e.isStarted && e.checkOutputPath() == nil {
+		err = errors.Join(err, os.Remove(options.OutputPath))
+	}
+	return manifest, err
+}
+
+// advance continues from the state of the files to a finished export.
+func (e *exporter) advance(ctx context.Context, search Search, isOutputCreated bool) (*Manifest, error) {
+	manifest, err := e.restoreState(search, isOutputCreated)
 	if err == nil {
-		err = removeTemporaryFiles(filepath.Dir(options.OutputPath), e.isOwnFileName)
+		err = removeTemporaryFiles(filepath.Dir(e.OutputPath), e.isOwnFileName)
 	}
 	switch {
 	case err != nil:
@@ -150,9 +174,6 @@ func runExport(ctx context.Context, server *client.Client, options Options, form
 	}
 	if err == nil {
 		err = e.removeReceipts(manifest)
-	}
-	if err != nil && isCreated && !e.isStarted && e.checkOutputPath() == nil {
-		err = errors.Join(err, os.Remove(options.OutputPath))
 	}
 	return manifest, err
 }
@@ -309,6 +330,9 @@ func (e *exporter) copyRows(ctx context.Context) error {
 	for batch, err := range e.server.Export(ctx, request) {
 		if err != nil {
 			return err
+		}
+		if batch.NextPageToken == "" && (batch.Summary == nil || batch.Summary.Sources == nil) {
+			return errors.New("the end of the export stream names no sources; check that the server runs this release")
 		}
 		if err := e.startWriting(); err != nil {
 			return err

@@ -134,10 +134,27 @@ func TestRunResumesFromEveryCrashState(t *testing.T) {
 
 func TestRunOnlyWritesManifestAfterFailedExplain(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
-	f.handler.Intercept(nil, apitest.Reply(overloaded))
+	f.storeFinalCheckpointWithoutSources(0)
+	f.handler.Intercept(apitest.Reply(overloaded))
 	f.requireFailure("manifest")
 	assert.EqualValues(t, 7, f.runExport().RowCount)
 	assert.Len(t, f.handler.ListRequests(), 3)
+}
+
+// storeFinalCheckpointWithoutSources leaves the files of an earlier release that has stopped before its manifest.
+func (f *fixture) storeFinalCheckpointWithoutSources(sourceCount int) {
+	manifest := f.runExport()
+	saved := newCheckpoint(manifest.Search)
+	saved.Content, saved.RowCounts, saved.IsAtEnd, saved.Summary = manifest.Content, manifest.RowCounts, true, &api.ExportSummary{SourceCount: sourceCount}
+	f.writeCheckpoint(saved)
+	require.NoError(f, os.Remove(GetManifestPath(f.OutputPath)))
+}
+
+func TestStreamThatNamesNoSourcesFinishesNoExport(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 7)
+	f.handler.Intercept(apitest.Reply(api.ExportLine{End: true}))
+	f.requireFailure("names no sources")
+	assert.Empty(t, f.readFiles())
 }
 
 func TestRunReportsDroppedSource(t *testing.T) {
@@ -155,7 +172,7 @@ func TestRunReportsPartlyExportedSource(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
 	f.interruptExport()
 	f.Request.DropSources = []string{"mail"}
-	f.handler.Intercept(nil, apitest.Reply(api.ExportLine{End: true}))
+	f.handler.Intercept(nil, apitest.Reply(f.handler.BuildEndLine("mail")))
 	manifest := f.runExport()
 	assert.Contains(t, manifest.SourcesLeftOut, OmittedSource{Source: "mail", Reason: api.StatusDropped, Scope: "every folder", IsPartlyExported: true, RowCount: 3})
 	assert.Equal(t, []string{"sources left out as dropped: mail", "source mail is only partly exported: row count 3"}, manifest.IncompleteReasons)
@@ -163,7 +180,7 @@ func TestRunReportsPartlyExportedSource(t *testing.T) {
 
 func TestRunReportsSourceThatEngineDropped(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 7)
-	f.handler.Intercept(nil, apitest.Reply(api.Explanation{Sources: []api.SourceExplanation{{Source: "chat", Status: api.StatusDropped}}}))
+	f.handler.Explanations = []api.SourceExplanation{{Source: "chat", Status: api.StatusDropped}}
 	assert.False(t, f.runExport().Complete)
 }
 

@@ -32,7 +32,11 @@ var ErrOutputReplaced = errors.New("the output file was deleted, moved or replac
 // ErrNotFinished is part of the error of a catch-up that has no finished export to continue.
 var ErrNotFinished = errors.New("is not a finished export, which a catch-up needs")
 
-var errForeignFile = errors.New("exists and does not belong to this export")
+var (
+	errForeignFile   = errors.New("exists and does not belong to this export")
+	errMalformedFile = errors.New("its JSON is malformed")
+	errOtherVersion  = errors.New("it states another version")
+)
 
 // temporaryNamePattern matches the files of renameio: a dot, the final name, and a random number of 63 bits.
 var temporaryNamePattern = regexp.MustCompile(`^\.(.+?)\d{12,19}$`)
@@ -100,10 +104,13 @@ func readJSONFile[Document any](path string, versions ...string) (*Document, err
 	}
 	var header struct{ Version string }
 	document := new(Document)
-	if json.Unmarshal(content, &header) != nil || !slices.Contains(versions, header.Version) || json.Unmarshal(content, document) != nil {
-		return nil, fmt.Errorf("file %q exists and does not have the format %s; move it, or choose another output path", path, versions[0])
+	cause := errMalformedFile
+	if json.Unmarshal(content, &header) == nil && !slices.Contains(versions, header.Version) {
+		cause = errOtherVersion
+	} else if json.Unmarshal(content, document) == nil {
+		return document, nil
 	}
-	return document, nil
+	return nil, fmt.Errorf("file %q exists and does not have the format %s (%w); move it, or choose another output path", path, versions[0], cause)
 }
 
 // replaceFile replaces the file at path atomically with what write produces. The temporary file, which may hold a
@@ -117,12 +124,15 @@ func replaceFile(path string, write func(io.Writer) error, beforeRename func(Con
 	return content, syncDirectory(filepath.Dir(path))
 }
 
+// syncOpenDirectory is a variable so that a test can observe which entries a power loss would keep.
+var syncOpenDirectory = (*os.File).Sync
+
 // syncDirectory makes the renames in directory durable, so that a power loss cannot undo one and keep a later step. It passes over
 // a directory that is absent or not readable, and a file system that cannot sync one.
 func syncDirectory(directory string) error {
 	file, err := os.Open(directory)
 	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
+		err = errors.Join(syncOpenDirectory(file), file.Close())
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
 		return nil

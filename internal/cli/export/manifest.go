@@ -148,7 +148,7 @@ func (m *Manifest) ListIncompleteReasons() []string {
 	}
 	for index := range m.SourcesSearched {
 		if searched := &m.SourcesSearched[index]; searched.hasChangedScope() {
-			reasons = append(reasons, searched.formatScopeReason())
+			reasons = append(reasons, searched.explainChangedScope())
 		}
 	}
 	return m.appendRowReasons(reasons)
@@ -156,6 +156,15 @@ func (m *Manifest) ListIncompleteReasons() []string {
 
 func (s *SearchedSource) formatScopeReason() string {
 	return fmt.Sprintf("the scope of source %s changed during the export", s.Source)
+}
+
+// explainChangedScope requires hasChangedScope.
+func (s *SearchedSource) explainChangedScope() string {
+	comparableScopes := slices.DeleteFunc(slices.Clone(s.EarlierScopes), func(earlier string) bool { return lacksOnlyMailboxHash(earlier, s.Scope) })
+	if hasDifferentScopes(append(comparableScopes, s.Scope)) {
+		return s.formatScopeReason()
+	}
+	return fmt.Sprintf("the mailboxes of source %s cannot be compared with those of an earlier release", s.Source)
 }
 
 // removeRewordedScopes removes each reason that an earlier release has given for a scope that a node had only reworded, and reports whether
@@ -240,7 +249,7 @@ func isWalkStatus(status api.SourceStatus) bool {
 	return status != api.StatusNoAccess && status != api.StatusNotSelected && status != api.StatusAddedSince && status != api.StatusExcluded
 }
 
-// explainSources stands in for summary.Sources, which a stored checkpoint or the stream of an older node may lack.
+// explainSources stands in for summary.Sources, which the checkpoint that an earlier release has saved at the end of its walk may lack.
 func (e *exporter) explainSources(ctx context.Context, summary *api.ExportSummary) (sources []api.ExportedSource, _ error) {
 	request := e.buildRequest()
 	request.RestartSources = nil

@@ -53,7 +53,7 @@ func TestManifestIsCompleteOnlyIfEverySelectedSourceWasSearched(t *testing.T) {
 	} {
 		f := newFixture(t, "rows.jsonl", 1)
 		f.Request.Sources = strings.Fields(sources)
-		f.handler.Intercept(nil, apitest.Reply(explanation))
+		f.handler.Explanations = explanation.Sources
 		manifest := f.runExport()
 		for index := range expected {
 			expected[index] = "sources left out as " + expected[index]
@@ -167,7 +167,7 @@ func TestRerunRestartsASourceOncePerLostPosition(t *testing.T) {
 	for _, request := range f.handler.ListRequests() {
 		restartCounts = append(restartCounts, len(request.RestartSources))
 	}
-	assert.Equal(t, []int{0, 0, 1, 0, 0, 1, 0}, restartCounts)
+	assert.Equal(t, []int{0, 0, 1, 0, 0, 1}, restartCounts)
 }
 
 func TestFilesOfVersion1Resume(t *testing.T) {
@@ -201,7 +201,7 @@ func TestWithheldContentMakesTheExportIncomplete(t *testing.T) {
 		f := newFixture(t, fileName, 1)
 		f.SaveOriginals = true
 		f.handler.Rows[0].Fields = json.RawMessage(`{"unsearched_fields":["text"]}`)
-		f.handler.Intercept(nil, nil, apitest.Reply(newSourceProblem(api.SourceInvalidResponse)))
+		f.handler.Intercept(nil, apitest.Reply(newSourceProblem(api.SourceInvalidResponse)))
 		manifest := f.runExport()
 		assert.False(t, manifest.Complete)
 		assert.Equal(t, []string{"rows whose content the source withheld: 1", "rows whose original was not saved: 1"}, manifest.IncompleteReasons)

@@ -55,8 +55,12 @@ type Production struct {
 	// MissingAttachmentCount counts the attachments that rows name and that their originals do not hold.
 	MissingAttachmentCount int64 `json:"missing_attachment_count,omitempty"`
 	// UnreadAttachmentsRowCount counts the rows whose attachments the source has not served, so that their number may be unknown.
-	UnreadAttachmentsRowCount int64 `json:"unread_attachments_row_count,omitempty"`
-	// ReplacementByControlNumber maps a document without a native to the first of the family that a later run has appended for its row.
+	// UnreadAttachmentsNumbers holds the control number of each. Both omit the rows that Manifest.UnsearchedRowCount counts.
+	UnreadAttachmentsRowCount int64    `json:"unread_attachments_row_count,omitempty"`
+	UnreadAttachmentsNumbers  []string `json:"unread_attachments,omitempty"`
+	// AttachmentSources names the sources that had attachments at any run. It outlasts the retirement of a source.
+	AttachmentSources []string `json:"attachment_sources,omitempty"`
+	// ReplacementByControlNumber maps a document without its native or its attachments to the first of the family that a later run has appended for its row.
 	ReplacementByControlNumber map[string]string `json:"replacements,omitempty"`
 	Directory                  string            `json:"directory"`
 }
@@ -143,19 +147,35 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 	if err := p.root.MkdirAll(filepath.Base(p.OutputPath)+workSuffix, directoryMode); err != nil {
 		return nil, err
 	}
+	if finished == nil { // A source may be retired before the export ends.
+		if err := p.recordAttachmentSources(ctx); err != nil {
+			return nil, err
+		}
+		if err := p.saveProgress(); err != nil {
+			return nil, err
+		}
+	}
 	manifest, err := Run(ctx, server, inner)
 	if err != nil {
 		return nil, err
 	}
+	return p.produceExport(ctx, manifest, finished)
+}
+
+// produceExport appends what the load file lacks of the export of manifest. finished is the result of restoreProgress.
+func (p *producer) produceExport(ctx context.Context, manifest, finished *Manifest) (*Manifest, error) {
 	lateFamilies, err := p.verifyProducedRows()
 	if err != nil {
 		return nil, err
 	}
+	if err := p.recordAttachmentSources(ctx); err != nil {
+		return nil, err
+	}
+	if lateFamilies, err = p.selectRepairedFamilies(ctx, lateFamilies); err != nil {
+		return nil, err
+	}
 	if finished != nil && len(lateFamilies) == 0 && finished.hasSameFiles(manifest) { // The manifest may have been signed.
 		return finished, nil
-	}
-	if p.sourceInfoByName, err = p.fetchSourceInfo(ctx); err != nil {
-		return nil, err
 	}
 	if err := p.writeDocuments(ctx, manifest, lateFamilies); err != nil {
 		return nil, err
@@ -167,9 +187,9 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 	return manifest, os.Remove(GetCheckpointPath(p.OutputPath))
 }
 
-// canAmend reports whether a rerun may add a native, a tagged row or the list of copies to the production of finished.
+// canAmend reports whether a rerun may add a native, attachments, a tagged row or the list of copies to the production of finished.
 func (p *producer) canAmend(ctx context.Context, finished *Manifest) bool {
-	isRepairable := finished.Production.MissingNativeCount > 0 || finished.hasFailedLookups()
+	isRepairable := finished.Production.MissingNativeCount > 0 || len(finished.Production.UnreadAttachmentsNumbers) > 0 || finished.hasFailedLookups()
 	return p.ListCopies && finished.Copies == nil || isRepairable && fileExists(p.getRowsPath()) && p.canRepair(ctx)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -15,8 +16,46 @@ import (
 
 // The query of an export need not have read the attachments of a ticket, so a production asks for them.
 
+// recordAttachmentSources sets sourceInfoByName, and adds to Production.AttachmentSources.
+func (p *producer) recordAttachmentSources(ctx context.Context) (err error) {
+	p.sourceInfoByName, err = p.fetchSourceInfo(ctx)
+	production := &p.progress.Production
+	for name := range p.sourceInfoByName {
+		if p.hasAttachmentField(name) && !slices.Contains(production.AttachmentSources, name) {
+			production.AttachmentSources = uniteNames(production.AttachmentSources, []string{name})
+		}
+	}
+	return err
+}
+
+func (p *producer) isListed(sourceName string) bool { return p.sourceInfoByName[sourceName].Name != "" }
+
 func (p *producer) hasAttachmentField(sourceName string) bool {
+	if !p.isListed(sourceName) {
+		return slices.Contains(p.progress.Production.AttachmentSources, sourceName)
+	}
 	return p.sourceInfoByName[sourceName].Fields[email.FieldAttachmentText].Type != ""
+}
+
+// selectRepairedFamilies requests the attachments of the families with hasUnreadAttachments again, and removes those that still lack them.
+func (p *producer) selectRepairedFamilies(ctx context.Context, families []*family) ([]*family, error) {
+	rows, err := os.Open(p.getRowsPath())
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	unread := slices.DeleteFunc(slices.Clone(families), func(current *family) bool { return !current.hasUnreadAttachments })
+	for chunk := range slices.Chunk(unread, familyBatchCount) {
+		if err := p.loadRows(ctx, chunk, rows); err != nil {
+			return nil, err
+		}
+		for _, current := range chunk {
+			if _, err := p.fetchRecordFields(ctx, current, nil, new(document)); err != nil {
+				return nil, fmt.Errorf("row %d: %w", current.item.RowNumber, err)
+			}
+		}
+	}
+	return slices.DeleteFunc(families, func(current *family) bool { return current.hasUnreadAttachments }), nil
 }
 
 // mayLackAttachments reports whether a row of a source with hasAttachmentField may have attachments that its query has not read.
@@ -30,7 +69,7 @@ func (p *producer) lookUpAttachments(ctx context.Context, families []*family) er
 	familiesBySourceAndID, decoder := map[string]map[string][]*family{}, new(jsonLineDecoder)
 	for _, current := range families {
 		item := &current.item
-		if item.Original != nil || !p.hasAttachmentField(item.Source) {
+		if item.Original != nil || current.presentRow != nil || !p.isListed(item.Source) || !p.hasAttachmentField(item.Source) {
 			continue
 		}
 		if _, err := decoder.decode(current.rowText); err != nil || !mayLackAttachments(item, &decoder.fields) {
@@ -86,7 +125,9 @@ func isSourceFault(err error) bool {
 // fetchRecordFields returns the fields of the present record of current. If the export may lack it, it returns fields and adds an exception.
 func (p *producer) fetchRecordFields(ctx context.Context, current *family, fields *record.Record, root *document) (_ *record.Record, err error) {
 	row := current.presentRow
-	if row == nil {
+	if !p.isListed(current.item.Source) {
+		err = api.NewProblem(api.CodeNotFound, "the source is no longer configured, or none of your groups grants it")
+	} else if row == nil {
 		row, err = p.server.FetchRecord(ctx, current.item.RecordReference)
 	}
 	switch {
@@ -100,6 +141,7 @@ func (p *producer) fetchRecordFields(ctx context.Context, current *family, field
 		return nil, err
 	}
 	fetched := new(record.Record)
+	current.presentRow = row
 	_, err = fetched.ParseFields(row.Fields)
 	current.hasUnreadAttachments = bytes.Contains(fetched.GetValue(query.UnsearchedFieldsMember), []byte(`"`+email.FieldAttachmentText+`"`))
 	return fetched, err

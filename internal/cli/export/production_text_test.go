@@ -158,10 +158,9 @@ func TestProductionHasTheTextOfTheAttachmentsOfATicketAndNamesThem(t *testing.T)
 		f := newProductionFixture(t, 1, nil)
 		f.handler.Rows[0].Fields = json.RawMessage(listed)
 		isDown := listed != whole
+		f.handler.SourceList = []api.SourceInfo{{Name: "mail", HasContent: true, Fields: ticketFields}}
 		f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
 			switch path := request.URL.Path; {
-			case path == "/v1/sources":
-				apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: true, Fields: ticketFields}}})(writer, request)
 			case path == "/v1/records" && isDown:
 				isDown = false
 				apitest.Reply(newSourceProblem(api.SourceUnreachable))(writer, request)
@@ -200,10 +199,9 @@ func TestProductionIsIncompleteIfTheAttachmentsOfATicketAreUnknown(t *testing.T)
 func requireUnreadAttachments(t *testing.T, recordReply any, expectedException string) {
 	f := newProductionFixture(t, 1, nil)
 	f.handler.Rows[0].Fields, f.Request.AllowIncomplete = json.RawMessage(`{"title":"fee"}`), true
+	f.handler.SourceList = []api.SourceInfo{{Name: "mail", HasContent: true, Fields: ticketFields}}
 	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
-		case "/v1/sources":
-			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", HasContent: true, Fields: ticketFields}}})(writer, request)
 		case "/v1/records":
 			apitest.Reply(recordReply)(writer, request)
 		case "/v1/records/content":
@@ -215,6 +213,34 @@ func requireUnreadAttachments(t *testing.T, recordReply any, expectedException s
 	})
 	assert.Equal(t, []string{"rows whose attachments were not read: 1"}, f.runExport().IncompleteReasons)
 	assert.Contains(t, f.readDocuments()[0]["EXCEPTIONS"], expectedException)
+
+	files := f.readFiles()
+	f.runExport()
+	assert.Equal(t, files, f.readFiles(), "a rerun during the fault")
+
+	recordReply = api.Row{Fields: []byte(`{"title":"fee","attachment_text":["kickback"]}`)}
+	f.runExport()
+	manifest, documents := f.runExport(), f.readDocuments()
+	assert.Empty(t, manifest.IncompleteReasons)
+	require.Len(t, documents, 2)
+	assert.Contains(t, documents[1]["TEXT"], "kickback")
+	assert.Equal(t, map[string]string{"ACME00000007": "ACME00000008"}, manifest.Production.ReplacementByControlNumber)
+}
+
+func TestProductionSaysThatItLacksTheAttachmentsOfASourceThatWasRetiredMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, fields := range []map[string]api.FieldInfo{ticketFields, nil} {
+		f := newProductionFixture(t, 7, nil)
+		f.setSourceInfo(api.SourceInfo{Fields: fields}, api.StatusActive)
+		f.interruptExport()
+		f.handler.SourceList = []api.SourceInfo{{Name: "chat"}}
+		f.handler.Sources = []api.ExportedSource{describeSource("mail", api.StatusExhausted)}
+		if reasons := f.runExport().IncompleteReasons; fields == nil {
+			assert.Empty(t, reasons)
+		} else {
+			assert.Equal(t, []string{"rows whose attachments were not read: 7"}, reasons)
+		}
+	}
 }
 
 func TestProductionLooksUpTheAttachmentsOfTicketsWithoutOriginals(t *testing.T) {
@@ -226,13 +252,12 @@ func TestProductionLooksUpTheAttachmentsOfTicketsWithoutOriginals(t *testing.T) 
 		present = append(present, api.ExportLine{Row: &api.Row{Source: "mail", ID: f.handler.Rows[index].ID, Fields: []byte(fields)}})
 	}
 	f.handler.Rows[2].Fields = json.RawMessage(`{"attachments":["a.txt"],"attachment_text":["zebra"]}`)
+	f.handler.SourceList = []api.SourceInfo{{Name: "mail", Fields: ticketFields}}
 	var lookups []string
 	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		request.Body = io.NopCloser(bytes.NewReader(body))
 		switch {
-		case request.URL.Path == "/v1/sources":
-			apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Fields: ticketFields}}})(writer, request)
 		case !bytes.Contains(body, []byte("attachment_text:*")):
 			f.handler.ServeHTTP(writer, request)
 		case lookups == nil:

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func (p *producer) verifyDocuments() error {
 
 // verifyProducedRows checks that the export starts with the rows of the load file, which writeDocuments skips by their number.
 // An export that was restored from an older copy can have others in those positions. It returns the rows whose native has been
-// saved since they were produced.
+// saved since they were produced, and those whose attachments were not read.
 func (p *producer) verifyProducedRows() (lateFamilies []*family, _ error) {
 	file, err := os.Open(p.getRowsPath() + itemsSuffix)
 	if err != nil {
@@ -52,6 +53,10 @@ func (p *producer) verifyProducedRows() (lateFamilies []*family, _ error) {
 	replacements, isReplacement := p.progress.Production.ReplacementByControlNumber, map[string]bool{}
 	for _, controlNumber := range replacements {
 		isReplacement[controlNumber] = true
+	}
+	hasUnreadAttachments := map[string]bool{}
+	for _, controlNumber := range p.progress.Production.UnreadAttachmentsNumbers {
+		hasUnreadAttachments[controlNumber] = true
 	}
 	items, lines := json.NewDecoder(file), p.scanDocuments()
 	for lines.Scan() {
@@ -68,8 +73,12 @@ func (p *producer) verifyProducedRows() (lateFamilies []*family, _ error) {
 			return nil, fmt.Errorf("%q is not the export from which document %s was produced; restore the directory as the last run has left it",
 				p.OutputPath+workSuffix, controlNumber)
 		}
-		if item.Original != nil && getValue("NATIVEPATH") == "" && replacements[controlNumber] == "" {
-			lateFamilies = append(lateFamilies, &family{item: item, replacedNumber: controlNumber})
+		hasLateNative := item.Original != nil && getValue("NATIVEPATH") == "" && replacements[controlNumber] == ""
+		for range 2 { // One replacement can add the native, and another the attachments.
+			controlNumber = cmp.Or(replacements[controlNumber], controlNumber)
+		}
+		if hasLateNative || hasUnreadAttachments[controlNumber] {
+			lateFamilies = append(lateFamilies, &family{item: item, replacedNumber: controlNumber, hasUnreadAttachments: !hasLateNative})
 		}
 	}
 	return lateFamilies, lines.Err()

@@ -43,9 +43,9 @@ type family struct {
 	item Item
 	// rowText is the line of the row in the export.
 	rowText []byte
-	// presentRow is the row with its attachments, if lookUpAttachments has read it.
+	// presentRow is the row with its attachments, once that has been read.
 	presentRow *api.Row
-	// replacedNumber is the control number under which the row was produced without its native, or "".
+	// replacedNumber is the control number under which the row was produced without its native or its attachments, or "".
 	replacedNumber string
 	// hasUnreadAttachments and missingAttachmentCount are results of listDocuments, and the remaining members those of writeFamily.
 	hasUnreadAttachments          bool
@@ -178,26 +178,35 @@ func (p *producer) writeFamilies(ctx context.Context, families []*family, rows i
 		if err := p.appendLines(current.lines); err != nil {
 			return err
 		}
-		if current.replacedNumber == "" {
-			production.RowCount++
-		} else {
-			if production.ReplacementByControlNumber == nil {
-				production.ReplacementByControlNumber = map[string]string{}
-			}
-			production.ReplacementByControlNumber[current.replacedNumber] = production.formatNumber(production.DocumentCount)
-		}
-		production.DocumentCount += current.documentCount
-		production.ExceptionCount += current.exceptionCount
-		production.MissingAttachmentCount += current.missingAttachmentCount
-		if current.hasUnreadAttachments {
-			production.UnreadAttachmentsRowCount++
-		}
-		production.LastControlNumber = production.formatNumber(production.DocumentCount - 1)
+		production.addFamily(current)
 	}
 	if time.Since(p.lastSaveTime) < productionCheckpointInterval {
 		return nil
 	}
 	return p.syncProgress()
+}
+
+// addFamily counts the family whose lines were appended last.
+func (p *Production) addFamily(added *family) {
+	controlNumber := p.formatNumber(p.DocumentCount)
+	if added.replacedNumber == "" {
+		p.RowCount++
+	} else {
+		if p.ReplacementByControlNumber == nil {
+			p.ReplacementByControlNumber = map[string]string{}
+		}
+		p.ReplacementByControlNumber[added.replacedNumber] = controlNumber
+		p.UnreadAttachmentsNumbers = slices.DeleteFunc(p.UnreadAttachmentsNumbers, func(number string) bool { return number == added.replacedNumber })
+	}
+	// A withheld row makes the export incomplete until a catch-up appends its served version.
+	if added.hasUnreadAttachments && !added.item.IsUnsearched {
+		p.UnreadAttachmentsNumbers = append(p.UnreadAttachmentsNumbers, controlNumber)
+	}
+	p.UnreadAttachmentsRowCount = int64(len(p.UnreadAttachmentsNumbers))
+	p.DocumentCount += added.documentCount
+	p.ExceptionCount += added.exceptionCount
+	p.MissingAttachmentCount += added.missingAttachmentCount
+	p.LastControlNumber = p.formatNumber(p.DocumentCount - 1)
 }
 
 func (p *producer) appendLines(lines []byte) error {

@@ -37,7 +37,7 @@ func TestManifestDescribesTheWalkAndNotThePresentSources(t *testing.T) {
 
 func TestManifestIsRefusedIfOnlyTheQueryNamesChangedSources(t *testing.T) {
 	f := newFixture(t, "rows.jsonl", 0)
-	f.handler.Intercept(apitest.Reply(api.ExportLine{End: true, Summary: &api.ExportSummary{SourceCount: 1}}))
+	f.storeFinalCheckpointWithoutSources(1)
 	f.requireFailure("exported from other sources")
 }
 
@@ -45,7 +45,7 @@ func TestRerunKeepsForeignFilesOutOfTheItemList(t *testing.T) {
 	for _, isFinished := range []bool{false, true} {
 		f := newFixture(t, "rows.jsonl", 2)
 		f.SaveOriginals, f.Request.AllowIncomplete = true, isFinished
-		f.handler.Intercept(nil, nil, nil, apitest.Reply(newSourceProblem(api.SourceTimeout)))
+		f.handler.Intercept(nil, nil, apitest.Reply(newSourceProblem(api.SourceTimeout)))
 		_, err := Run(t.Context(), f.server, f.Options)
 		require.Equal(t, isFinished, err == nil)
 		directory := filepath.Join(f.OutputPath+originalsSuffix, formatRowNumber(1))
@@ -68,7 +68,7 @@ func TestRerunRefusesAnEditedOriginalOfAnUnfinishedExport(t *testing.T) {
 		f.handler.Rows[index].Source = "chat"
 	}
 	f.SaveOriginals = true
-	f.handler.Intercept(nil, nil, nil, apitest.Reply(overloaded))
+	f.handler.Intercept(nil, nil, apitest.Reply(overloaded))
 	f.requireFailure("overloaded")
 	path := filepath.Join(f.OutputPath+originalsSuffix, "000000001", "000000001-_message.eml")
 	f.writeFile(path, []byte("annotated"))

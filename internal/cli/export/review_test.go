@@ -92,6 +92,20 @@ func TestReviewWithholdsARowThatHasGainedAText(t *testing.T) {
 	assert.Contains(t, manifest.MissingRows[0].Reason, "another comment_text")
 }
 
+func TestReviewWithholdsARowWhoseValueWasErased(t *testing.T) {
+	for present, isSame := range map[string]bool{
+		`{"title":"fee","body":null,"amount":9}`: false, `{"title":"fee","body":"","amount":9}`: false, `{"title":"fee","body":"kickback"}`: false,
+		`{"body":"kickback","amount":9}`:                          true, // The title is no longer declared.
+		`{"title":"fee","amount":9,"unsearched_fields":["body"]}`: true,
+	} {
+		f := newFixture(t, "rows.jsonl", 1)
+		f.setSourceInfo(api.SourceInfo{Fields: map[string]api.FieldInfo{"body": {Type: "text"}, "amount": {Type: "number"}}}, api.StatusExhausted)
+		f.handler.Rows[0].Fields = []byte(present)
+		f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":{"title":"fee","body":"kickback","amount":9}}`, "hot")
+		assert.Equal(t, isSame, len(f.runExport().MissingRows) == 0, present)
+	}
+}
+
 func TestReviewComparesAttachmentsThatAQueryByIDDoesNotList(t *testing.T) {
 	for _, hasContent := range []bool{false, true} {
 		for _, listed := range []string{`{"title":"fee"}`, `{"title":"fee","attachments":["a"]}`} {

@@ -93,6 +93,15 @@ func decodeLiteralFields(fields json.RawMessage) (valueByName map[string]any) {
 	return valueByName
 }
 
+// listEmptyFields returns the declared fields that have no value in a row, although its source has served and read them.
+func listEmptyFields(valueByName map[string]any, declared map[string]api.FieldInfo) []string {
+	withheldNames, _ := valueByName[query.UnsearchedFieldsMember].([]any)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(declared)), func(name string) bool {
+		return len(appendLeaves(nil, valueByName[name])) > 0 || slices.Contains(withheldNames, any(name)) ||
+			slices.Contains(queryDependentFields, name) || name == email.FieldAttachments
+	})
+}
+
 // findChangedField returns a field by which row is not the one that h describes, or "". h may be nil or lack fields. declared
 // holds the fields of the row's source.
 func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.FieldInfo) string {
@@ -114,7 +123,7 @@ func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.Fiel
 		if names = []string{"size", "time"}; reviewed[uploadTimeField] != "" {
 			reviewed["time"] = reviewed[uploadTimeField]
 		}
-	default: // A query by id reads the least, so a value that it lacks proves no change.
+	default:
 		isCut := present[truncatedField] == true || reviewed[truncatedField] == hashValue(row.ID, true)
 		names = slices.DeleteFunc(names, func(name string) bool {
 			byteCount := len(appendLeaves(nil, present[name]))
@@ -124,6 +133,9 @@ func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.Fiel
 			if reviewed[name] == "" && !isCut && declared[name].Type == textType {
 				reviewed[name] = emptyHash
 			}
+		}
+		if present[truncatedField] != true {
+			names = append(names, listEmptyFields(present, declared)...)
 		}
 		if present[email.FieldAttachments] == nil && !isCut { // The caller then repeats the lookup with the attachments.
 			names = append(names, email.FieldAttachments)

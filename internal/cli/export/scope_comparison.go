@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/ledger"
 )
 
 // web/static/assets/model/export/manifest.js has the same rules.
@@ -17,6 +19,8 @@ var (
 	graphMailboxesPattern = regexp.MustCompile(`(?s)^the messages of the mailboxes (.+), without archive mailboxes `)
 	// scopeIDPattern matches the id of a REST scope, which alone decides whether two such scopes are equal.
 	scopeIDPattern = regexp.MustCompile(` \(scope [0-9a-f]{8}\)$`)
+	// mailboxHashPattern matches the hash of the mailboxes of an IMAP source.
+	mailboxHashPattern = regexp.MustCompile(`( listed mailboxes) \(list [0-9a-f]+\)`)
 	// scopeRemarkPattern matches the parts of an IMAP or S3 scope that select no row, and that releases state differently.
 	scopeRemarkPattern = regexp.MustCompile(`( listed mailboxes) <[^<>]*>|; (?:time is when an object was last uploaded|not searched: ).*$`)
 )
@@ -31,9 +35,22 @@ func hasDifferentScopes(scopes []string) bool {
 	return false
 }
 
-func getScopeID(scope string) string { return scopeIDPattern.FindString(scope) }
+func getScopeID(scope string) string {
+	description, _ := ledger.SplitIDHash(scope)
+	return scopeIDPattern.FindString(description)
+}
+
+// lacksOnlyMailboxHash reports whether earlier, as version 0.4.0 states it, is the text of present without the hash of its mailboxes.
+func lacksOnlyMailboxHash(earlier, present string) bool {
+	return mailboxHashPattern.MatchString(present) && isSameScope(earlier, mailboxHashPattern.ReplaceAllString(present, "$1"))
+}
 
 func isSameScope(left, right string) bool {
+	left, leftIDHash := ledger.SplitIDHash(left)
+	right, rightIDHash := ledger.SplitIDHash(right)
+	if leftIDHash != rightIDHash && leftIDHash != "" && rightIDHash != "" {
+		return false
+	}
 	if leftID, rightID := getScopeID(left), getScopeID(right); leftID != "" && rightID != "" {
 		return leftID == rightID
 	}

@@ -83,7 +83,8 @@ func (c *connector) GetConnectionLimit() int { return c.pool.GetCapacity() }
 func (c *connector) KeepWarm(ctx context.Context) { c.pool.KeepWarm(ctx) }
 
 func (c *connector) DescribeScope() string {
-	return fmt.Sprintf("the table %s of the database %s on %s", c.options.Table, c.address.database, c.address.servers[0].host)
+	return fmt.Sprintf("the table %s of the database %s on %s", c.options.Table, c.address.database, c.address.servers[0].host) +
+		source.FormatIDRemark(c.options.IDColumn)
 }
 
 func (c *connector) Close() error {

@@ -254,7 +254,7 @@ func (*connector) OpenContent(context.Context, string) (*source.Content, error) 
 }
 
 func (c *connector) DescribeScope() string {
-	return fmt.Sprintf("the indexes %s, hidden ones included, on %s", c.options.Index, c.indexURL.Host)
+	return fmt.Sprintf("the indexes %s, hidden ones included, on %s", c.options.Index, c.indexURL.Host) + source.FormatIDRemark(c.options.IDField)
 }
 
 func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.HitCount, error) {

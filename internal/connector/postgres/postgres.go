@@ -85,6 +85,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if c.options.RowSecurity {
 		c.scope += ", without the rows that row-level security hides"
 	}
+	c.scope += source.FormatIDRemark(c.datasetName, c.options.IDColumn)
 	connectionConfig.MaxProtocolMessageBodyLen = settings.MaxRowBytes + messageOverheadBytes
 	connectionConfig.RuntimeParams["client_encoding"] = "UTF8"
 	connectionConfig.RuntimeParams["application_name"] = cmp.Or(connectionConfig.RuntimeParams["application_name"], "fedsearch")

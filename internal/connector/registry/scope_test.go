@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,17 +13,33 @@ import (
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
+func describeScope(t *testing.T, entry string) string {
+	settings, err := config.ParseSource(entry)
+	require.NoError(t, err)
+	connector, err := registry.Open(settings, source.Environment{FleetSize: 1, Timeout: time.Second})
+	require.NoError(t, err)
+	defer connector.Close()
+	describer, _ := source.As[source.ScopeDescriber](connector)
+	return describer.DescribeScope()
+}
+
 // An export detects a changed source only by the text of its scope.
 func TestScopeDistinguishesMailboxListsOfOneLength(t *testing.T) {
-	describeScope := func(mailboxes string) string {
-		settings, err := config.ParseSource("{name: a, type: imap, url: 'imap://127.0.0.1:1/*', username: u, password: p, mailboxes: " + mailboxes + "}")
-		require.NoError(t, err)
-		connector, err := registry.Open(settings, source.Environment{FleetSize: 1, Timeout: time.Second})
-		require.NoError(t, err)
-		defer connector.Close()
-		describer, _ := source.As[source.ScopeDescriber](connector)
-		return describer.DescribeScope()
+	const entry = "{name: a, type: imap, url: 'imap://127.0.0.1:1/*', username: u, password: p, mailboxes: "
+	assert.NotEqual(t, describeScope(t, entry+"[alice, bob]}"), describeScope(t, entry+"[alice, carl]}"))
+	assert.Equal(t, describeScope(t, entry+"[alice, bob]}"), describeScope(t, entry+"[bob, alice]}"))
+}
+
+// A catch-up takes a changed row for an edit while the scope stays the same.
+func TestScopeChangesWithEachSettingThatDefinesTheIDs(t *testing.T) {
+	for _, entry := range []string{
+		"type: postgres, dsn: 'postgres://u@127.0.0.1:1/d', table: t, id_column: %s",
+		"type: postgres, dsn: 'postgres://u@127.0.0.1:1/d?search_path=%s', table: t, id_column: id",
+		"type: mysql, dsn: 'mysql://u@127.0.0.1:1/d', table: t, id_column: %s",
+		"type: opensearch, url: 'http://127.0.0.1:1', index: i, id_field: %s",
+		"type: rest, url: 'http://127.0.0.1:1', request: {path: /a, query: {o: '{offset}'}}, paging: {type: offset}, response: {id: %s}",
+	} {
+		entry = "{name: a, fields: {title: {type: text}}, " + entry + "}"
+		assert.NotEqual(t, describeScope(t, fmt.Sprintf(entry, "id")), describeScope(t, fmt.Sprintf(entry, "number")))
 	}
-	assert.NotEqual(t, describeScope("[alice, bob]"), describeScope("[alice, carl]"))
-	assert.Equal(t, describeScope("[alice, bob]"), describeScope("[bob, alice]"))
 }

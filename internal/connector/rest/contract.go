@@ -69,7 +69,9 @@ func (c *connector) newResultCapError() *source.Error {
 	if !c.Response.MaxResults.isDeclared() {
 		remedy += "; `fedsearch check` prints the value of response.max_results"
 	}
-	return newInvalidReplyError("the API withholds further matching rows (%s); %s", cause, remedy)
+	failure := newInvalidReplyError("the API withholds further matching rows (%s); %s", cause, remedy)
+	failure.IsResultCap = true
+	return failure
 }
 
 // GetMaxResults returns the number in response.max_results, or 0.

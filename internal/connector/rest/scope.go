@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/fedsearch/fedsearch/internal/connector/common/pinning"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // A scope shows only the description, the host and hashes, because a secret can be in any other part of an address. It ends with
@@ -68,7 +69,7 @@ func (c *connector) formatScope(description string, variables map[string]string)
 	if c.NotSearched != "" {
 		text += "; not searched: " + c.NotSearched
 	}
-	return fmt.Sprintf("%s (scope %.4x)", text, id)
+	return fmt.Sprintf("%s (scope %.4x)", text, id) + source.FormatIDRemark(c.Response.ID)
 }
 
 // GetScopeID returns the value of scope_id under which the positions of this entry stay valid.

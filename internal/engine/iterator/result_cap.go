@@ -105,11 +105,9 @@ func (c *resultCapCheck) refuseUnlessDeleted(later probeResult) error {
 	if !later.isFound {
 		return nil
 	}
-	return source.Errorf(
-		api.SourceInvalidResponse,
-		"its cursors end before its last row, as under a result cap; %s",
-		c.advice,
-	)
+	return &source.Error{
+		Code: api.SourceInvalidResponse, Detail: "its cursors end before its last row, as under a result cap; " + c.advice, IsResultCap: true,
+	}
 }
 
 // needsResultCapCheck reports whether the stream lacks its ranges only because the source's entry lacks null_keys, or

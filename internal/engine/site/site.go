@@ -199,11 +199,13 @@ type Failure struct {
 	Detail                  string
 	RetryAfter              time.Duration
 	IsAuthenticationFailure bool
+	IsResultCap             bool
 }
 
 // ToError returns f as the node reports it.
 func (f *Failure) ToError() *source.Error {
 	return &source.Error{
 		Code: f.Code, Detail: "gateway: " + f.Detail, RetryAfter: f.RetryAfter, IsAuthenticationFailure: f.IsAuthenticationFailure,
+		IsResultCap: f.IsResultCap,
 	}
 }

@@ -41,7 +41,7 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 		},
 		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes ReleaseParser"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount UIDValidity", local: "IsRequestInFlight Resume"},
-		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure", local: "Transient IsConnectionFailure IsInternalError"},
+		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure IsResultCap", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},
 		reflect.TypeFor[query.Field]():    {carried: "Name Type Pushdown Traits"},
 		reflect.TypeFor[query.Pattern]():  {carried: "Kind Text Operands Distance"},

@@ -90,7 +90,7 @@ func (s *siteStream) finish(err error) {
 		failure := s.reply.gateway.reportFailure(s.asked.SourceName, err)
 		code, end.Failure = string(failure.Code), &site.Failure{
 			Code: failure.Code, Detail: failure.Detail, RetryAfter: failure.RetryAfter,
-			IsAuthenticationFailure: failure.IsAuthenticationFailure,
+			IsAuthenticationFailure: failure.IsAuthenticationFailure, IsResultCap: failure.IsResultCap,
 		}
 	}
 	if s.upstream != nil {

@@ -206,8 +206,9 @@ func TestCountCommandPrintsATermReport(t *testing.T) {
 	path := filepath.Join(node.directory, "terms.txt")
 	node.writeFile("terms.txt", "\uFEFFtwo\r\n\r\n -three \r\n")
 	assert.Contains(t, node.runClientCommand("count", "--terms", path, "source:mail"), "  ROWS  UNIQUE  TERM\n 1,500     500  two\n 2,000   1,000  -three\n")
-	assert.Contains(t, node.runClientCommand("count", "--terms", path, "--csv", "--by", "source", "--checkpoint", path+".state", "*"),
-		"term,source,count,unique_count\r\n\"two\",\"chat\",1500,500\r\n\"two\",\"mail\",1500,500\r\n\"'-three\",\"chat\",2000,1000\r\n")
+	assert.Regexp(t, `term,source,count,unique_count,query,sources_searched,sources_not_searched,counted_at\r\n`+
+		`"two","chat",1500,500,"\*","chat, mail","","20\S+Z"\r\n"two","mail",1500,500,,,,\r\n"'-three","chat",2000,1000,,,,\r\n`,
+		node.runClientCommand("count", "--terms", path, "--csv", "--by", "source", "--checkpoint", path+".state", "*"))
 	assert.NoFileExists(t, path+".state")
 
 	node.writeFile("terms.txt", "a AND\n\ntwo\nperson:dona\n")

@@ -27,8 +27,11 @@ const (
 // for the list of sources are neither intercepted nor recorded.
 type Handler struct {
 	Rows []api.Row
-	// Sources goes into the summary of an export. An older node sends none.
+	// Sources goes into the summary of an export. If it is nil, Explanations and SourceList describe the sources there.
 	Sources []api.ExportedSource
+	// SourceList is the reply to /v1/sources, and Explanations is in that to /v1/explain.
+	SourceList   []api.SourceInfo
+	Explanations []api.SourceExplanation
 	// User is the caller's name.
 	User string
 
@@ -39,7 +42,16 @@ type Handler struct {
 
 // NewHandler returns a Handler with rowCount rows of the source "mail", whose ids count from 0.
 func NewHandler(rowCount int) *Handler {
-	handler := new(Handler)
+	handler := &Handler{
+		SourceList: []api.SourceInfo{
+			{Name: "chat"},
+			{Name: "mail", Type: "imap", Scope: "every folder", HasContent: true, Fields: map[string]api.FieldInfo{"amount": {Type: "number"}}},
+		},
+		Explanations: []api.SourceExplanation{
+			{Source: "chat", Searched: true, Status: api.StatusExhausted},
+			{Source: "mail", Searched: true, Status: api.StatusActive},
+		},
+	}
 	for index := range rowCount {
 		fields := fmt.Sprintf(`{"time":"2024-03-01T08:00:00Z","subject":"Invoice %d"}`, index)
 		handler.Rows = append(handler.Rows, api.Row{Source: "mail", ID: strconv.Itoa(index), Fields: json.RawMessage(fields)})
@@ -77,13 +89,31 @@ func Reply(values ...any) http.HandlerFunc {
 }
 
 // ListExportLines returns the export stream from rowOffset on.
-func (h *Handler) ListExportLines(rowOffset int) (lines []any) {
+func (h *Handler) ListExportLines(rowOffset int, dropSources ...string) (lines []any) {
 	for index := rowOffset; index < len(h.Rows); index++ {
 		if lines = append(lines, api.ExportLine{Row: &h.Rows[index]}); (index+1)%BatchSize == 0 {
 			lines = append(lines, api.ExportLine{PageToken: FormatToken(index + 1)})
 		}
 	}
-	return append(lines, api.ExportLine{End: true, Summary: &api.ExportSummary{UnverifiedSources: []string{"chat"}, RowsScanned: 100, Sources: h.Sources}})
+	return append(lines, h.BuildEndLine(dropSources...))
+}
+
+// BuildEndLine returns the last line of an export stream whose request has dropped dropSources.
+func (h *Handler) BuildEndLine(dropSources ...string) api.ExportLine {
+	summary := &api.ExportSummary{UnverifiedSources: []string{"chat"}, RowsScanned: 100, Sources: h.Sources}
+	for index := 0; h.Sources == nil && index < len(h.Explanations); index++ {
+		described := api.ExportedSource{SourceExplanation: h.Explanations[index]}
+		if slices.Contains(dropSources, described.Source) {
+			described.Searched, described.Status = false, api.StatusDropped
+		}
+		for _, info := range h.SourceList {
+			if info.Name == described.Source {
+				described.Type, described.Scope, described.HasContent = info.Type, info.Scope, info.HasContent
+			}
+		}
+		summary.Sources = append(summary.Sources, described)
+	}
+	return api.ExportLine{End: true, Summary: summary}
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -92,10 +122,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		Reply(api.Session{AuthMode: "oidc", User: h.User, UserID: "id-" + h.User})(writer, request)
 		return
 	case "/v1/sources":
-		Reply(api.SourceList{Sources: []api.SourceInfo{
-			{Name: "chat"},
-			{Name: "mail", Type: "imap", Scope: "every folder", HasContent: true, Fields: map[string]api.FieldInfo{"amount": {Type: "number"}}},
-		}})(writer, request)
+		Reply(api.SourceList{Sources: h.SourceList})(writer, request)
 		return
 	}
 	var body api.SearchRequest
@@ -139,12 +166,9 @@ func (h *Handler) buildResponse(path string, request api.SearchRequest) []any {
 	case (request.Query == "") == (request.PageToken == ""):
 		return []any{api.NewProblem(api.CodeInvalidRequest, "exactly one of query and page_token is required")}
 	case path == "/v1/export":
-		return h.ListExportLines(rowOffset)
+		return h.ListExportLines(rowOffset, request.DropSources...)
 	case path == "/v1/explain":
-		return []any{api.Explanation{Query: Query, Order: api.OrderInterleave, Sources: []api.SourceExplanation{
-			{Source: "chat", Searched: true, Status: api.StatusExhausted},
-			{Source: "mail", Searched: true, Status: api.StatusActive},
-		}}}
+		return []any{api.Explanation{Query: Query, Order: api.OrderInterleave, Sources: h.Explanations}}
 	}
 	end := min(rowOffset+BatchSize, len(h.Rows))
 	page := api.Page{Rows: h.Rows[rowOffset:end], PageInfo: api.PageInfo{

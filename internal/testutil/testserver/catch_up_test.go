@@ -21,7 +21,6 @@ import (
 	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/cli/export"
 	"github.com/fedsearch/fedsearch/internal/sim/link"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -163,23 +162,21 @@ func TestCatchUpRepairsBackdatedAndEditedRowsOfPostgreSQL(t *testing.T) {
 }
 
 func TestCatchUpAfterAChangeOfSearchPathAddsTheOtherRecords(t *testing.T) {
-	knownbug.Run(t, "the pass took the other record for an edit", func(t *testing.T) {
-		postgres := testserver.StartPostgres(t)
-		postgres.Execute(t, `CREATE SCHEMA migrated; CREATE TABLE cases (id bigint PRIMARY KEY, subject text); CREATE TABLE migrated.cases (LIKE cases INCLUDING ALL);
+	postgres := testserver.StartPostgres(t)
+	postgres.Execute(t, `CREATE SCHEMA migrated; CREATE TABLE cases (id bigint PRIMARY KEY, subject text); CREATE TABLE migrated.cases (LIKE cases INCLUDING ALL);
 			INSERT INTO cases VALUES (1, 'first'); INSERT INTO migrated.cases VALUES (1, 'another')`)
-		startNode := func(schema string) *client.Client {
-			address, err := url.Parse(postgres.FormatDSN("postgres"))
-			require.NoError(t, err)
-			address.RawQuery = strings.TrimPrefix(address.RawQuery+"&search_path="+schema, "&")
-			f := newFederation()
-			f.addSource(t, "cases", postgres.Instance, fmt.Sprintf("\nname: postgres\ntype: postgres\ndsn: %s\ntable: cases\nid_column: id\nfields: {subject: {type: text}}\n", address))
-			f.buildFiles(t)
-			return f.startNode(t)
-		}
-		file := newExportFile(t, startNode("public"), "rows.jsonl", api.SearchRequest{Query: "*"})
-		file.server, file.CatchUp = startNode("migrated"), true
-		assert.EqualValues(t, 2, file.run().RowCount, "the pass took the other record for an edit")
-	})
+	startNode := func(schema string) *client.Client {
+		address, err := url.Parse(postgres.FormatDSN("postgres"))
+		require.NoError(t, err)
+		address.RawQuery = strings.TrimPrefix(address.RawQuery+"&search_path="+schema, "&")
+		f := newFederation()
+		f.addSource(t, "cases", postgres.Instance, fmt.Sprintf("\nname: postgres\ntype: postgres\ndsn: %s\ntable: cases\nid_column: id\nfields: {subject: {type: text}}\n", address))
+		f.buildFiles(t)
+		return f.startNode(t)
+	}
+	file := newExportFile(t, startNode("public"), "rows.jsonl", api.SearchRequest{Query: "*"})
+	file.server, file.CatchUp = startNode("migrated"), true
+	assert.EqualValues(t, 2, file.run().RowCount, "the pass took the other record for an edit")
 }
 
 // mailAccount is the user of one run on Dovecot.

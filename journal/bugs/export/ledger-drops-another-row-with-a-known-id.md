@@ -15,5 +15,4 @@ for JSON Lines and from 103,000 to 98,000 for CSV, in one run each on a busy mac
 Tests: `TestRowsThatShareAnIDAreAllExportedAndCaughtUp`, `TestRowsThatShareAnIDAreAllDelivered`, `TestRestartRepeatsNoRowAndKeepsAnotherUnderAKnownID`,
 `TestRestartRecordsAReconfigurationThatTheScopeHides`, `TestPassAddsAndMissesTheRightRows`.
 
-Open: a catch-up after such a change, with no restart before it, has no token that could show the reconfiguration, and the scope lacks both settings.
-Adding them to the scope would make every stored scope of these sources differ (`TestCatchUpAfterAChangeOfSearchPathAddsTheOtherRecords`).
+A catch-up after such a change [had the same fault](catch-up-misses-redefined-ids.md).

@@ -4,6 +4,6 @@ Found by an independent test of productions. With `--allow-incomplete`, a ticket
 
 Cause: only the names of the attachments counted as missing, and the failed request gave none.
 
-Fix: the manifest counts such rows in `unread_attachments_row_count`, which makes it incomplete. A rerun does not request them again.
+Fix: the manifest counts such rows in `unread_attachments_row_count`, which makes it incomplete. A rerun [requests them again](production-never-repairs-attachments.md).
 
 Test: `TestProductionIsIncompleteIfTheAttachmentsOfATicketAreUnknown`.

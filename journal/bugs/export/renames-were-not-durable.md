@@ -4,4 +4,6 @@ Found by reading the code. After a power loss, the removal of a checkpoint could
 
 Fix: each rename is followed by a sync of its directory. Originals share one for each 1,000 rows.
 
-Cost: one more `fsync` for each checkpoint. The order of the calls was checked with `strace`; a power loss was not tried.
+Cost: one more `fsync` for each checkpoint. A real power loss was not tried.
+
+Test: `TestEachRenameIsDurableBeforeTheStepThatDependsOnIt` keeps only the entries of each directory's last sync. It fails without the sync after the item list, the manifest or the originals.

@@ -62,7 +62,7 @@ test("a source without a whole second walk is unchecked, unless its results are 
     assert.deepEqual(await runSecondWalk(() => ({ code, detail: "" })), [0, ["a", "b", "c"]]);
   const unavailable_sources = [
     { source: "a", code: "authentication_failed", detail: "" },
-    { source: "b", code: "invalid_response", detail: "response.max_results is 1000" },
+    { source: "b", code: "invalid_response", detail: "", result_cap: true },
   ];
   assert.deepEqual(await runSecondWalk(() => ({ stop_reason: "unavailable", unavailable_sources })), [0, ["a"]]);
 });
@@ -102,8 +102,8 @@ test("a mail whose custodian setting has changed is neither new nor gone", async
 test("the end of a check turns no page, and a page of new rows is seen once the user leaves it", async () => {
   let finishSecondWalk = () => {};
   const rows = listIds(0, 120).map((id) => ({ ...HIDDEN_ROW, id }));
-  const { session, review } = await startCheck(({ read_mode }) =>
-    read_mode ? new Promise((resolve) => (finishSecondWalk = () => resolve({ rows }))) : { rows },
+  const { session, review } = await startCheck(({ order }) =>
+    order === "oldest" ? new Promise((resolve) => (finishSecondWalk = () => resolve({ rows }))) : { rows },
   );
   session.move(1);
   finishSecondWalk();
@@ -136,7 +136,7 @@ test("expressions that differ in the letter case of an escape have separate ledg
 
 test("a source whose second walk is short or capped is read again newest first", async () => {
   const rows = ["a", "b", "c"].flatMap((source) => listIds(0, 2).map((id) => ({ source, id, fields: {} })));
-  const unavailable_sources = [{ source: "b", code: "invalid_response", detail: "response.max_results is 2" }];
+  const unavailable_sources = [{ source: "b", code: "invalid_response", detail: "", result_cap: true }];
   /** @type {unknown[]} */
   const reversedNames = [];
   const { session } = await startCheck(({ order, sources }) => {
@@ -147,6 +147,19 @@ test("a source whose second walk is short or capped is read again newest first",
   }, rows);
   assert.deepEqual(
     [reversedNames, session.countFoundRows(), session.check?.result?.uncheckedNames],
-    [[["a", "b"]], 1, []],
+    [[["a", "b", "c"]], 1, []],
   );
+});
+
+test("a silent result cap after the last match with a time hides no row, and is probed only up to that match", async () => {
+  const rows = ["a", "b", "c"].map((source) => ({ source, id: "0", fields: { time: "2024-03-01T08:00:00Z" } }));
+  /** @type {unknown[]} */
+  const tokens = [];
+  const { session } = await startCheck(({ order, page_token }) => {
+    if (order === "newest") return { rows: [HIDDEN_ROW, rows[1]], stop_reason: "page_full", next_page_token: "1" };
+    if (!page_token) return { rows };
+    tokens.push(page_token);
+    return page_token === "1" ? { rows: [rows[0], rows[2]], stop_reason: "page_full", next_page_token: "2" } : {};
+  }, rows);
+  assert.deepEqual([tokens, session.countFoundRows(), session.check?.result?.uncheckedNames], [["1"], 1, []]);
 });

@@ -82,16 +82,24 @@ test("a review file is read as editors save it, and an error names the line", as
 test("a term report continues a cut stream from its checkpoint", async () => {
   /** @type {object[]} */
   const requests = [];
-  const counts_by_term = [{ term: "-a", count: 2, unique_count: 1 }];
+  const counts = {
+    counts_by_term: [{ term: "-a", count: 2, unique_count: 1 }],
+    counts_by_source: { mail: 2, chat: 0, share: 0 },
+    skipped_sources: [{ source: "logs" }],
+    unavailable_sources: [{ source: "share" }],
+  };
   const report = new TermReport(
     async (_, request, __, onLine) => {
-      onLine(JSON.stringify(requests.push(request) === 1 ? { page_token: "t" } : { end: true, counts_by_term }));
+      onLine(JSON.stringify(requests.push(request) === 1 ? { page_token: "t" } : { end: true, ...counts }));
     },
     () => {},
   );
   await report.start({ query: "*", terms: ["-a"] });
   assert.deepEqual(requests[1], { page_token: "t" });
-  assert.equal(report.formatCsv(""), 'term,count,unique_count\r\n"\'-a",2,1\r\n');
+  const formatCsv = (/** @type {"" | "source"} */ name) => report.formatCsv(name).replace(/"[\d:T-]{19}Z"/, "TIME");
+  const columns = "count,unique_count,query,sources_searched,sources_not_searched,counted_at\r\n";
+  assert.equal(formatCsv(""), `term,${columns}"'-a",2,1,"*","chat, mail","logs, share",TIME\r\n`);
+  assert.equal(formatCsv("source"), `term,source,${columns}"","",0,0,"*","chat, mail","logs, share",TIME\r\n`);
 });
 
 test("a completed name is quoted, and the box hides the definitions of people", () => {

@@ -15,6 +15,23 @@ const SCOPE_ID_PATTERN = / \(scope [0-9a-f]{8}\)$/;
 const SCOPE_REMARK_PATTERN =
   /( listed mailboxes) <[^<>]*>|; time is when an object was last uploaded.*$|; not searched: .*$/g;
 
+/** Matches the hash of the settings that define the ids of a source. A scope of version 0.7.0 has none. */
+const ID_REMARK_PATTERN = / \(ids ([0-9a-f]{8})\)$/;
+
+/** @param {string} scope */
+export function getIdHash(scope) {
+  return ID_REMARK_PATTERN.exec(scope)?.[1];
+}
+
+/**
+ * @param {string} left
+ * @param {string} right
+ */
+export function isSameScope(left, right) {
+  const idHashes = new Set([left, right].flatMap((scope) => getIdHash(scope) ?? []));
+  return idHashes.size < 2 && normalizeScope(left) === normalizeScope(right);
+}
+
 /** @param {string[]} names */
 function formatSortedNames(names) {
   return [...new Set(names)].sort().join(", ");
@@ -32,10 +49,12 @@ function splitMailboxes(list) {
 }
 
 /**
- * Returns a text that is equal for scopes that select the same rows. A change of the address keeps every position.
- * @param {string} scope
+ * Returns a text that is equal for scopes that select the same rows, whatever their getIdHash. A change of the address
+ * keeps every position.
+ * @param {string} statedScope
  */
-export function normalizeScope(scope) {
+export function normalizeScope(statedScope) {
+  const scope = statedScope.replace(ID_REMARK_PATTERN, "");
   return (
     SCOPE_ID_PATTERN.exec(scope)?.[0] ??
     scope

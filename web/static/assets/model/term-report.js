@@ -3,6 +3,7 @@ import { formatTextCell } from "./export/csv.js";
 
 const MAX_ATTEMPT_COUNT = 5;
 const TRANSIENT_CODES = new Set(["network_error", "overloaded", "token_too_new"]);
+const SEARCH_COLUMNS = ["query", "sources_searched", "sources_not_searched", "counted_at"];
 
 /** @typedef {"" | "source" | "custodian"} GroupName */
 
@@ -30,6 +31,7 @@ export class TermReport {
   problem;
 
   #checkpoint = "";
+  #endTime = "";
   #abortController = new AbortController();
   #streamLines;
   #onChange;
@@ -90,7 +92,7 @@ export class TermReport {
       if ("error" in line) throw new ProblemError(line.error);
       if (signal.aborted) return;
       [this.counts, this.#checkpoint] = [line, line.page_token ?? ""];
-      if (line.end) this.status = "done";
+      if (line.end) [this.status, this.#endTime] = ["done", new Date().toISOString().replace(/\.\d+/, "")];
       this.#onChange();
     };
     const request = this.#checkpoint ? { page_token: this.#checkpoint } : this.request;
@@ -113,6 +115,21 @@ export class TermReport {
     return hasWithheldRows ? ["count", "unique_count", "withheld_count"] : ["count", "unique_count"];
   }
 
+  /** Returns the cells that say what was counted. */
+  #describeSearch() {
+    const { counts_by_source = {}, skipped_sources = [], unavailable_sources = [] } = this.counts ?? {};
+    const omittedNames = new Set(
+      [...skipped_sources, ...unavailable_sources].flatMap(({ source, sources }) => sources ?? source),
+    );
+    const searchedNames = Object.keys(counts_by_source).filter((name) => !omittedNames.has(name));
+    return [
+      this.request.query ?? "",
+      searchedNames.sort().join(", "),
+      [...omittedNames].sort().join(", "),
+      this.#endTime,
+    ];
+  }
+
   /**
    * Returns what `fedsearch count --csv` prints.
    * @param {GroupName} groupName
@@ -120,10 +137,13 @@ export class TermReport {
   formatCsv(groupName) {
     const groupNames = groupName ? [groupName] : [];
     const columns = this.listCountColumns(groupName);
-    const rows = this.listCells(groupName).map((cell) => [
+    const cells = this.listCells(groupName);
+    const description = this.#describeSearch();
+    const rows = (cells.length > 0 ? cells : [{ term: "", count: 0, unique_count: 0 }]).map((cell, index) => [
       ...[cell.term, ...groupNames.map((name) => cell[name] ?? "")].map(formatTextCell),
       ...columns.map((name) => cell[name] ?? 0),
+      ...description.map((text) => (index === 0 ? formatTextCell(text) : "")),
     ]);
-    return [["term", ...groupNames, ...columns], ...rows].map((cells) => `${cells}\r\n`).join("");
+    return [["term", ...groupNames, ...columns, ...SEARCH_COLUMNS], ...rows].map((row) => `${row}\r\n`).join("");
   }
 }

@@ -211,9 +211,8 @@ export class ExportJob {
       );
     }
     if (!this.#endLine) throw new ProblemError({ code: "network_error", detail: "The export stream was cut." });
-    // The stream of an older node does not describe its sources.
-    const explanations =
-      this.#endLine.summary?.sources ?? (await this.#client.fetchExplanation(this.#buildRequest(), signal)).sources;
+    const explanations = this.#endLine.summary?.sources;
+    if (!explanations) throw new ProblemError({ code: "export_failed", detail: "The export stream names no sources." });
     const { settings, output, statistics } = this;
     await output.verifyParts();
     this.result = buildManifest({

@@ -1,6 +1,6 @@
 // Builds the same manifest as the Go package internal/cli/export. A browser test compares the two.
 
-import { normalizeScope } from "../scopes.js";
+import { isSameScope } from "../scopes.js";
 import { addUnreadRows, sumUnreadRows } from "../unread-rows.js";
 import { OutputFile } from "./output-file.js";
 
@@ -111,7 +111,7 @@ function describeSources(record) {
     if (row_count) incompleteReasons.push(`source ${source} is only partly exported: row count ${row_count}`);
   }
   for (const { source, scope, earlier_scopes } of searched) {
-    if (earlier_scopes?.some((earlier) => normalizeScope(earlier) !== normalizeScope(scope ?? "")))
+    if (earlier_scopes?.some((earlier) => !isSameScope(earlier, scope ?? "")))
       incompleteReasons.push(`the scope of source ${source} changed during the export`);
   }
   const { unsearched_row_count } = statistics.counts;

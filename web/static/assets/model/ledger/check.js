@@ -4,7 +4,7 @@ import { isPermanentFailure, listSourceNames } from "../source-failures.js";
 import { getOwnerId } from "../storage-owner.js";
 import { CheckLog } from "./check-log.js";
 import { Pass } from "./pass.js";
-import { finishGroup, hasOutage, isLastingRefusal, listFieldSources } from "./second-walk.js";
+import { finishGroup, hasOutage, isLastingRefusal, listFieldSources, listFinishedProbes } from "./second-walk.js";
 
 const PAGE_SIZE = 1000;
 /** The check holds the content of the rows that it has found, so it pauses until the user has seen some of them. */
@@ -22,7 +22,9 @@ export const MAX_FOUND_ROW_COUNT = 1000;
  * @property {number} [groupSize] How many of them the present walk reads, if a token has no space for all.
  * @property {Map<string, number>} [missingCounts] By source, the rows of the first walk less those of the second.
  * @property {string[]} [shortNames] The sources whose second walk has ended early, as at a result cap.
- * @property {boolean} [isReversed] True once the second walk reads those sources newest first.
+ * @property {string[]} [probedNames] The other sources that can have a result cap.
+ * @property {boolean} [isReversed] True once the second walk reads both kinds newest first.
+ * @property {string[]} [finishedProbes] Those of probedNames of which that walk needs no further row.
  * @property {"first" | "second" | "end"} walk
  * @property {string} [token] Continues that walk.
  */
@@ -264,7 +266,7 @@ export class Check {
       !this.#sources.some((info) => info.name === name && !info.sortable);
     const next =
       position.walk === "second"
-        ? finishGroup(position, this.#listWalkSources(position), response)
+        ? finishGroup(position, this.#listWalkSources(position), response, this.#sources)
         : { ...position, secondWalkNames: secondWalkNames.filter(isSortable) };
     return { ...next, token: undefined, walk: next.secondWalkNames.length > 0 ? "second" : "end" };
   }
@@ -283,7 +285,10 @@ export class Check {
     const { token, failures } = findContinuation(position, page);
     this.#changes = {};
     const progress = { ...next, ...(page && this.#describeProgress(next, page, !token)) };
-    this.position = token ? { ...progress, token } : this.#finishWalk(progress, response);
+    if (page && next.isReversed) progress.finishedProbes = listFinishedProbes(next, page);
+    const isFinished = this.#listWalkSources(progress).every((name) => progress.finishedProbes?.includes(name));
+    const needsPage = token && (!next.isReversed || !isFinished || failures.length > 0);
+    this.position = needsPage ? { ...progress, token } : this.#finishWalk(progress, response);
     const knownRows = pass.compareRows(page?.rows ?? [], this.#log.responseCount);
     const firstIndex = Math.min(
       ...[this.listFoundRows(), pass.heldRows].map(([row]) => row?.responseIndex ?? Infinity),

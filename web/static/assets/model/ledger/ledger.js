@@ -1,4 +1,4 @@
-import { normalizeScope } from "../scopes.js";
+import { getIdHash, normalizeScope } from "../scopes.js";
 import { hashValue } from "../sha256.js";
 import {
   CONTENT_WORD,
@@ -17,7 +17,8 @@ import { buildEntry, FLAG_MOVED_AWAY, FLAG_SEEN_IN_PASS, isSameRow, STORED_FLAGS
  *   row under the salts of the adopted ledgers.
  * @typedef {{source: string, scopes: string[], words: Uint32Array}} Batch Entries of one source, as they are stored.
  * @typedef {{name: string, index: number, scopes: Set<string>, isRescoped: boolean}} LedgerSource scopes holds hashes. Those
- *   under a legacy salt start with that salt and a colon, and differ from the others also for an equal scope.
+ *   under a legacy salt start with that salt and a colon, and differ from the others also for an equal scope. The
+ *   hashes of getIdHash start with "ids:", so they too are compared only with each other.
  */
 
 const UNSTORED_FLAGS = (2 ** FLAG_BIT_COUNT - 1) & ~STORED_FLAGS;
@@ -86,7 +87,8 @@ export class Ledger {
       if (!scope || scope_stale) continue;
       const hashScope = (/** @type {string} */ salt) => hashValue([salt, normalizeScope(scope)]);
       const legacyHashes = [...this.legacySalts].map((salt) => formatLegacyScope(salt, hashScope(salt)));
-      this.#addScopes(name, [hashScope(this.#salt), ...legacyHashes]);
+      const idHash = getIdHash(scope);
+      this.#addScopes(name, [hashScope(this.#salt), ...legacyHashes, ...(idHash ? [`ids:${idHash}`] : [])]);
     }
   }
 

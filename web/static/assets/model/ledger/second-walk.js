@@ -3,8 +3,8 @@
 /** The refusals that say that sources cannot serve the second walk, unless one of them has an outage. */
 const REFUSAL_CODES = new Set(["invalid_request", "invalid_query", "token_budget_exceeded", "source_failed"]);
 const OUTAGE_CODES = new Set(["timeout", "unreachable", "rate_limited"]);
-/** These identify a source whose cursors cannot reach its end, so that ranges are its only access path. */
-const RESULT_CAP_DETAILS = ["as under a result cap", "response.max_results is "];
+/** The types of sources whose protocol has no result cap. */
+const UNCAPPED_TYPES = new Set(["imap", "mysql", "opensearch", "postgres"]);
 
 /** @param {Api.SourceFailure[]} failures */
 export function hasOutage(failures = []) {
@@ -45,27 +45,44 @@ function classifyWalk(sourceName, response) {
   const failures = isPage ? [...response.unavailable_sources, ...(response.skipped_sources ?? [])] : response.sources;
   const failure = failures?.find(({ source }) => source === sourceName);
   if (!failure) return isPage ? "read" : "unread";
-  return RESULT_CAP_DETAILS.some((detail) => failure.detail.includes(detail)) ? "capped" : "unread";
+  return failure.result_cap ? "capped" : "unread";
 }
 
 /**
  * Returns position after one group of the second walk. A source whose walk was short is read newest first after all
- * groups, since rows without a time may lie at the end that it lacks.
+ * groups, since rows without a time may lie at the end that it lacks. A cap can also follow the last match with a time,
+ * so that end of each other source that can have one is probed.
  * @param {import("./check.js").CheckPosition} position
  * @param {string[]} groupNames
  * @param {Api.Page | Api.Problem | undefined} response It is undefined if groupNames is empty.
+ * @param {Api.SourceInfo[]} sources
  * @returns {import("./check.js").CheckPosition}
  */
-export function finishGroup(position, groupNames, response) {
+export function finishGroup(position, groupNames, response, sources) {
   const { secondWalkNames, groupSize = secondWalkNames.length, missingCounts, isReversed } = position;
   const [unreadNames, shortNames] = [[...position.unreadNames], [...(position.shortNames ?? [])]];
+  const canHaveCap = (/** @type {string} */ name) =>
+    !sources.some((info) => info.name === name && UNCAPPED_TYPES.has(info.type));
+  const probedNames = [...(position.probedNames ?? [])];
   for (const name of groupNames) {
     const outcome = response && classifyWalk(name, response);
     if (outcome === "unread") unreadNames.push(name);
     else if (outcome === "capped" || (missingCounts?.get(name) ?? 0) > 0) shortNames.push(name);
+    else if (outcome === "read" && canHaveCap(name)) probedNames.push(name);
   }
-  const next = { ...position, unreadNames, shortNames, secondWalkNames: secondWalkNames.slice(groupSize) };
+  const next = { ...position, unreadNames, shortNames, probedNames, secondWalkNames: secondWalkNames.slice(groupSize) };
   return next.secondWalkNames.length > 0 || isReversed
     ? next
-    : { ...next, secondWalkNames: shortNames, isReversed: true };
+    : { ...next, secondWalkNames: [...shortNames, ...probedNames], isReversed: true };
+}
+
+/**
+ * Returns the probed sources that have reached a row with a time, up to the end of page.
+ * @param {import("./check.js").CheckPosition} position
+ * @param {Api.Page} page
+ */
+export function listFinishedProbes({ isReversed, probedNames = [], finishedProbes = [] }, page) {
+  const hasTime = (/** @type {Api.Row} */ { fields }) => /^\d{4}-\d\d-\d\dT/.test(String(fields.time));
+  const names = new Set([...finishedProbes, ...page.rows.filter(hasTime).map(({ source }) => source)]);
+  return isReversed ? probedNames.filter((name) => names.has(name)) : [];
 }

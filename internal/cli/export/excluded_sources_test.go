@@ -1,9 +1,11 @@
 package export
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/api"
 )
@@ -19,5 +21,24 @@ func TestSourceThatTheQueryExcludesIsLeftOutOfACompleteExport(t *testing.T) {
 		assert.True(t, manifest.Complete)
 		assert.Equal(t, []OmittedSource{{Source: "chat", Reason: api.StatusExcluded}}, manifest.SourcesLeftOut)
 		assert.Equal(t, map[string]int64{"mail": 2}, manifest.RowCounts)
+	}
+}
+
+// The command of 0.7.0 takes the status excluded of a present node for a gap.
+func TestRerunWithdrawsAnExcludedSourceAsAReason(t *testing.T) {
+	for _, fileName := range allFormats {
+		for _, otherReasons := range [][]string{{}, {"sources left out as dropped: logs"}} {
+			f := newFixtureOfFormat(t, fileName, 2)
+			stored := f.runExport()
+			stored.IncompleteReasons, stored.Complete = append(otherReasons, "sources left out as excluded: chat"), false
+			encoded, err := json.Marshal(stored)
+			require.NoError(t, err)
+			f.writeFile(GetManifestPath(f.OutputPath), encoded)
+			f.runExport()
+			written, err := readJSONFile[Manifest](GetManifestPath(f.OutputPath), manifestVersion)
+			require.NoError(t, err)
+			assert.Equal(t, otherReasons, written.IncompleteReasons, fileName)
+			assert.Equal(t, len(otherReasons) == 0, written.Complete, fileName)
+		}
 	}
 }

@@ -83,10 +83,8 @@ func (e *exporter) amendFinishedExport(ctx context.Context, manifest *Manifest) 
 	if err := e.verifyDerivedFiles(manifest); err != nil {
 		return err
 	}
-	if manifest.removeRewordedScopes() {
-		if err := e.writeJSONFile(GetManifestPath(e.OutputPath), manifest); err != nil {
-			return err
-		}
+	if err := e.correctManifest(manifest); err != nil {
+		return err
 	}
 	lacksOriginals := (manifest.Originals == nil && e.needsOriginals()) || (e.SaveOriginals && e.canAddOriginals(ctx, manifest))
 	if lacksCopies := manifest.Copies == nil && e.needsCopies(); !lacksOriginals && !lacksCopies {

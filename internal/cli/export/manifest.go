@@ -180,6 +180,26 @@ func (m *Manifest) removeRewordedScopes() (isChanged bool) {
 	return isChanged
 }
 
+// removeExcludedSources is removeRewordedScopes for the status excluded, which the command of 0.7.0 takes for a gap.
+func (m *Manifest) removeExcludedSources() (isChanged bool) {
+	index := slices.IndexFunc(m.IncompleteReasons, func(reason string) bool {
+		return strings.HasPrefix(reason, fmt.Sprintf("sources left out as %s: ", api.StatusExcluded))
+	})
+	if index >= 0 {
+		m.IncompleteReasons = slices.Delete(m.IncompleteReasons, index, index+1)
+		m.Complete = len(m.IncompleteReasons) == 0
+	}
+	return index >= 0
+}
+
+// correctManifest rewrites the manifest of a finished export if the command of an earlier release has misread a present node.
+func (e *exporter) correctManifest(manifest *Manifest) error {
+	if hadExcludedSources := manifest.removeExcludedSources(); !manifest.removeRewordedScopes() && !hadExcludedSources {
+		return nil
+	}
+	return e.writeJSONFile(GetManifestPath(e.OutputPath), manifest)
+}
+
 func (m *Manifest) appendRowReasons(reasons []string) []string {
 	if len(m.MissingRows) > 0 {
 		reasons = append(reasons, fmt.Sprintf("tagged rows that were not exported: %d", len(m.MissingRows)))

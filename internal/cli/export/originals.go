@@ -190,6 +190,9 @@ func (d *downloader) writeOriginal(ctx context.Context, item *Item, original *Fi
 		case item.hashByField != nil:
 			err = d.verifyDeclaredFields(ctx, item)
 		}
+		if err == nil && item.version == nil {
+			err = d.verifyReviewedRecord(ctx, item)
+		}
 		if err != nil {
 			return err
 		}

@@ -136,6 +136,11 @@ func (p *producer) run(ctx context.Context, server *client.Client) (*Manifest, e
 	if err := p.verifyDocuments(); err != nil {
 		return nil, err
 	}
+	if finished != nil {
+		if err := p.correctManifest(finished); err != nil {
+			return nil, err
+		}
+	}
 	inner := p.Options
 	inner.OutputPath, inner.SaveOriginals = p.getRowsPath(), true
 	if finished != nil && !p.CatchUp && !fileExists(GetCheckpointPath(inner.OutputPath)) && !p.hasUnproducedRows() && !p.canAmend(ctx, finished) {

@@ -130,6 +130,9 @@ func (p *producer) fetchRecordFields(ctx context.Context, current *family, field
 	} else if row == nil {
 		row, err = p.server.FetchRecord(ctx, current.item.RecordReference)
 	}
+	if err == nil {
+		err = p.Selection.verifyReviewedVersion(&current.item, row, p.sourceInfoByName[current.item.Source].Fields)
+	}
 	switch {
 	case hasProblemCode(err, api.CodeNotFound) || isSourceFault(err) && p.Request.AllowIncomplete:
 		root.addExceptions("the attachments were not read: " + err.Error())

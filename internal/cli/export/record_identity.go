@@ -51,3 +51,15 @@ func (d *downloader) verifyDeclaredFields(ctx context.Context, item *Item) error
 	}
 	return nil
 }
+
+// verifyReviewedRecord returns not_found if the record of a tagged row has been edited. It follows the download, which then holds no later edit.
+func (d *downloader) verifyReviewedRecord(ctx context.Context, item *Item) error {
+	if !d.Selection.hasReviewedVersion(item) {
+		return nil
+	}
+	present, err := d.server.FetchRecord(ctx, item.RecordReference)
+	if err != nil {
+		return err
+	}
+	return d.Selection.verifyReviewedVersion(item, present, d.infoByName[item.Source].Fields)
+}

@@ -364,7 +364,7 @@ func (c *selectionCopier) addMissingRows(references []api.RecordReference, reaso
 	for _, reference := range references {
 		missing := MissingRow{RecordReference: reference, Reason: reason}
 		if name := c.changedFieldByRow[reference]; name != "" {
-			missing.Reason = fmt.Sprintf("the row with this id has another %.100s than the one that was reviewed; review it again", name)
+			missing.Reason = formatChangedFieldReason(name)
 		}
 		c.state.MissingRows = append(c.state.MissingRows, missing)
 	}

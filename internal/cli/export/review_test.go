@@ -3,6 +3,8 @@ package export
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -42,7 +44,11 @@ func TestReviewExportsOnlyTheRowThatWasReviewed(t *testing.T) {
 		{file, `{"key":"0","size":5,"time":"2024-03-02T08:00:00Z"}`, "another time"},
 		{ticket, `{"title":"fee","comments":null,"amount":1.5,"matched_attachments":["b.pdf"],"custodian":"dana"}`, ""},
 		{ticket, `{"title":"fee","comments":["privileged"]}`, "another comments"},
-		{`{"text":"filler","truncated":true}`, `{"text":"` + longText + `"}`, ""},
+		{`{"text":"filler","attachment_text":["a"],"truncated":true}`, `{"text":"` + longText + `"}`, ""},
+		{`{"text":"` + longText + `"}`, `{"text":"` + longText[1:] + `","attachment_text":["a"],"truncated":true}`, ""},
+		{`{"text":"` + longText + `... kickback","truncated":true}`, `{"text":"` + longText + `","truncated":true}`, ""},
+		{`{"text":"filler","truncated":true}`, `{"text":"` + longText + `"}`, "another text"},
+		{`{"text":"filler"}`, `{"text":"` + longText + `","truncated":true}`, "another text"},
 		{`{"text":"filler"}`, `{"text":"` + longText + `"}`, "another text"},
 	} {
 		hashes, err := json.Marshal(hashFields("0", decodeFields([]byte(scenario.reviewed))))
@@ -181,5 +187,29 @@ func TestReviewCallsNoRowGoneWhileAFolderIsRefused(t *testing.T) {
 		f.requireFailure("source mail has refused a folder")
 		f.handler.Rows = rows
 		assert.True(t, f.runExport().Complete)
+	}
+}
+
+func TestResumedProductionHoldsNothingThatWasWrittenAfterTheReview(t *testing.T) {
+	for _, hasContent := range []bool{true, false} {
+		for present, isSame := range map[string]bool{
+			`{"title":"fee"}`: true, `{"title":"privileged"}`: false, `{"title":"fee","attachments":["a"],"attachment_text":["privileged"]}`: false,
+		} {
+			f := newProductionFixture(t, 1, nil)
+			f.handler.SourceList = []api.SourceInfo{{Name: "mail", HasContent: hasContent, Fields: ticketFields}}
+			f.handler.Rows[0].Fields = []byte(`{"title":"fee"}`)
+			f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":{"title":"fee"}}`, "hot")
+			f.handler.Intercept(nil, apitest.Reply(overloaded)) // The request after the lookup of the row fails.
+			f.requireFailure("overloaded")
+			f.handler.Rows[0].Fields = []byte(present)
+			f.overridePath("/v1/records/content", func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set("Content-Disposition", `attachment; filename="0.json"`)
+				_, _ = io.WriteString(writer, present)
+			})
+			assert.Equal(t, isSame, f.runExport().Complete, "%t, %s", hasContent, present)
+			for path, content := range f.readFiles() {
+				assert.NotContains(t, string(content), "privileged", path)
+			}
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -93,6 +94,26 @@ func decodeLiteralFields(fields json.RawMessage) (valueByName map[string]any) {
 	return valueByName
 }
 
+// hasReviewedVersion reports whether s, which may be nil, says which version of the row of item was reviewed, and that row can be edited.
+func (s *Selection) hasReviewedVersion(item *Item) bool {
+	return s != nil && item.UIDValidity == 0 && len(s.reviewByRow[item.RecordReference].hashes) > 0
+}
+
+// verifyReviewedVersion returns not_found if present, which was read after the row of item was exported, has changed since its review.
+func (s *Selection) verifyReviewedVersion(item *Item, present *api.Row, declared map[string]api.FieldInfo) error {
+	if !s.hasReviewedVersion(item) {
+		return nil
+	}
+	if name := s.reviewByRow[item.RecordReference].hashes.findChangedField(present, declared); name != "" {
+		return api.NewProblem(api.CodeNotFound, "%s", formatChangedFieldReason(name))
+	}
+	return nil
+}
+
+func formatChangedFieldReason(name string) string {
+	return fmt.Sprintf("the row with this id has another %.100s than the one that was reviewed; review it again", name)
+}
+
 // listEmptyFields returns the declared fields that have no value in a row, although its source has served and read them.
 func listEmptyFields(valueByName map[string]any, declared map[string]api.FieldInfo) []string {
 	withheldNames, _ := valueByName[query.UnsearchedFieldsMember].([]any)
@@ -124,7 +145,9 @@ func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.Fiel
 			reviewed["time"] = reviewed[uploadTimeField]
 		}
 	default:
-		isCut := present[truncatedField] == true || reviewed[truncatedField] == hashValue(row.ID, true)
+		// The cut depends on the query, but only the attachments that a query reads decide whether a row needs one.
+		isPresentCut, isReviewedCut := present[truncatedField] == true, reviewed[truncatedField] == hashValue(row.ID, true)
+		isCut := isPresentCut && (isReviewedCut || present[email.FieldAttachmentText] != nil) || isReviewedCut && reviewed[email.FieldAttachmentText] != ""
 		names = slices.DeleteFunc(names, func(name string) bool {
 			byteCount := len(appendLeaves(nil, present[name]))
 			return byteCount == 0 || isCut && byteCount > maxUncutValueBytes || slices.Contains(queryDependentFields, name)
@@ -134,7 +157,7 @@ func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.Fiel
 				reviewed[name] = emptyHash
 			}
 		}
-		if present[truncatedField] != true {
+		if !isPresentCut {
 			names = append(names, listEmptyFields(present, declared)...)
 		}
 		if present[email.FieldAttachments] == nil && !isCut { // The caller then repeats the lookup with the attachments.

@@ -38,6 +38,7 @@ func TestScopeChangesWithEachSettingThatDefinesTheIDs(t *testing.T) {
 		"type: mysql, dsn: 'mysql://u@127.0.0.1:1/d', table: t, id_column: %s",
 		"type: opensearch, url: 'http://127.0.0.1:1', index: i, id_field: %s",
 		"type: rest, url: 'http://127.0.0.1:1', request: {path: /a, query: {o: '{offset}'}}, paging: {type: offset}, response: {id: %s}",
+		"type: rest, url: 'http://127.0.0.1:1', request: {path: /a, query: {o: '{offset}'}}, paging: {type: offset}, credentials: {basic: {username: %s, password: pw}}",
 	} {
 		entry = "{name: a, fields: {title: {type: text}}, " + entry + "}"
 		assert.NotEqual(t, describeScope(t, fmt.Sprintf(entry, "id")), describeScope(t, fmt.Sprintf(entry, "number")))

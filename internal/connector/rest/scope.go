@@ -69,7 +69,7 @@ func (c *connector) formatScope(description string, variables map[string]string)
 	if c.NotSearched != "" {
 		text += "; not searched: " + c.NotSearched
 	}
-	return fmt.Sprintf("%s (scope %.4x)", text, id) + source.FormatIDRemark(c.Response.ID)
+	return fmt.Sprintf("%s (scope %.4x)", text, id) + source.FormatIDRemark(c.Response.ID, c.addressID)
 }
 
 // GetScopeID returns the value of scope_id under which the positions of this entry stay valid.

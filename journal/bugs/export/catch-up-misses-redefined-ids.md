@@ -1,6 +1,6 @@
 # A catch-up took other records for edits after a change of `id_column` or `search_path`
 
-Found by an independent test of exports. The pass added nothing and was complete, although the ids named other records. `id_field` of OpenSearch and `response.id` of REST had the same effect.
+Found by an independent test of exports. The pass added nothing and was complete, although the ids named other records. `id_field` of OpenSearch and `response.id` and the account of a REST source had the same effect.
 
 Cause: a pass has no token that pins these settings, and the scope lacked them.
 

@@ -6,6 +6,7 @@ import { ProblemError } from "../../static/assets/model/client.js";
 import { CheckSession } from "../../static/assets/model/ledger/check-session.js";
 import { describeCheck } from "../../static/assets/model/ledger/notices.js";
 import { Review } from "../../static/assets/model/ledger/review.js";
+import { expectKnownBug } from "../known-bug.js";
 import { FakeLogStore, listIds, waitUntilIdle } from "./fakes.js";
 
 const HIDDEN_ROW = { source: "a", id: "hidden", fields: {} };
@@ -162,4 +163,12 @@ test("a silent result cap after the last match with a time hides no row, and is 
     return page_token === "1" ? { rows: [rows[0], rows[2]], stop_reason: "page_full", next_page_token: "2" } : {};
   }, rows);
   assert.deepEqual([tokens, session.countFoundRows(), session.check?.result?.uncheckedNames], [["1"], 1, []]);
+});
+
+test("a check finds another row with the id of a row that was shown", async () => {
+  await expectKnownBug("the other row was not found", async (message) => {
+    const rows = [HIDDEN_ROW, { ...HIDDEN_ROW, fields: { text: "another record" } }];
+    const { session } = await startCheck(() => ({ rows }), [HIDDEN_ROW]);
+    assert.ok(session.countFoundRows() === 1, message);
+  });
 });

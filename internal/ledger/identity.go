@@ -56,10 +56,16 @@ type Identity struct {
 	lacksHeader bool
 	// headerWithoutMailbox differs from header only in a ledger of version 0.7.0, whose source may have had no custodian.
 	headerWithoutMailbox uint32
+	mailboxHash          uint32
 }
 
 // IsMail reports whether the row has a UIDVALIDITY, so that a move gives it another id.
 func (i Identity) IsMail() bool { return i.uidValidity != 0 }
+
+// GetMailKey returns hashes of the mailbox and of the content of a mail, which a move does not change.
+func (i Identity) GetMailKey() (mailboxHash uint32, fingerprint uint64) {
+	return i.mailboxHash, i.getFingerprint()
+}
 
 // HasStableID reports whether StatusNew proves that the ledger has the row under no other id either.
 func (i Identity) HasStableID() bool {
@@ -85,6 +91,7 @@ func (l *Ledger) Identify(sourceName, id string, fields Fields) Identity {
 	row.lacksHeader = row.flags&flagHasMessageID == 0 && bytes.Contains(fields.GetValue(unsearchedField), []byte(`"subject"`))
 	// The custodian is a setting, so it only pairs moves, and does not decide whether a mail is the one that its id had.
 	contentMailbox := getMailbox(fields)
+	row.mailboxHash = uint32(xxh3.Hash(contentMailbox))
 	row.headerWithoutMailbox = l.hashFields(fields, nil, names)
 	if row.header = row.headerWithoutMailbox; !l.hasMailboxInContent {
 		row.header, contentMailbox = l.hashFields(fields, contentMailbox, names), nil

@@ -94,6 +94,8 @@ type exporter struct {
 	// ledger has the rows of the output and the sink. rescopedNames are the sources that it knows as rescoped.
 	ledger        *ledger.Ledger
 	rescopedNames []string
+	// mailIndexBySource is built with ledger.
+	mailIndexBySource map[string]mailIndex
 	// base is nil unless this is a catch-up. It is the manifest before the pass.
 	base *Manifest
 	// withheld describes the output before the pass.
@@ -335,6 +337,9 @@ func (e *exporter) copyRows(ctx context.Context) error {
 			return errors.New("the end of the export stream names no sources; check that the server runs this release")
 		}
 		if err := e.startWriting(); err != nil {
+			return err
+		}
+		if err := e.markMovedMail(ctx, batch.Rows); err != nil {
 			return err
 		}
 		if err := e.writeRows(batch); err != nil {

@@ -20,7 +20,7 @@ func (e *exporter) prepareLedger(ctx context.Context, restartSources []string) e
 		return nil
 	}
 	e.capturePassState()
-	e.ledger, e.rescopedNames = nil, rescopedNames
+	e.ledger, e.rescopedNames, e.mailIndexBySource = nil, rescopedNames, map[string]mailIndex{}
 	built := ledger.New()
 	for _, name := range rescopedNames {
 		built.MarkRescoped(name)
@@ -36,7 +36,9 @@ func (e *exporter) prepareLedger(ctx context.Context, restartSources []string) e
 		if err != nil {
 			return err
 		}
-		observeRow(row.identify(built))
+		identity := row.identify(built)
+		observeRow(identity)
+		e.recordMail(row.Source, row.ID, identity)
 	}
 	e.ledger = built
 	return nil

@@ -33,6 +33,9 @@ type Capabilities struct {
 	// MaxLimit, if above MaxPageSize, is the greatest PageRequest.Limit: the connector streams many pages in one round trip.
 	// Unlike MaxPageSize, it has no effect on the length of a turn, and so none on the row order.
 	MaxLimit int
+	// MaxScanLimit, if above GetMaxLimit, bounds the Limit of a keyset request in OrderSource for rows that are all demanded. The connector
+	// decides how many of them a reply holds. No plan depends on it, so the entry of a gateway lacks it.
+	MaxScanLimit int
 	// FixedPageSize is true if a reply may hold up to MaxPageSize rows whatever the limit.
 	FixedPageSize bool
 	MaxRowBytes   int

@@ -84,7 +84,7 @@ type PageRequest struct {
 	Filter query.Filter
 	Order  Order
 	Cursor Cursor
-	// Limit is between 1 and Capabilities.GetMaxLimit.
+	// Limit is between 1 and Capabilities.GetMaxLimit, or MaxScanLimit.
 	Limit int
 	// MaxHintBytes, if positive, lets each cursor of a reply in a time order end in a hint of at most this size. See
 	// Capabilities.SplitCursor. The rows do not depend on it, except for rows that were inserted during the walk.
@@ -159,6 +159,10 @@ type Row struct {
 	OmittedBytes int
 	// MayRepeat marks a row that a gateway may have sent before.
 	MayRepeat bool
+	// PrecedesCopy marks a movable tie whose next row is a copy of it, so that a move can reorder the two. See Capabilities.HasMovableTies.
+	PrecedesCopy bool
+	// HasReversibleCursor is Capabilities.ReversesCursors for this row alone.
+	HasReversibleCursor bool
 	// ReleaseParser, unless nil, lets other replies be parsed while this row takes long to match. It is valid until yield returns.
 	ReleaseParser func()
 }

@@ -83,6 +83,11 @@ func (k timeKey) compare(other timeKey) int {
 		cmp.Compare(k.mailboxKey, other.mailboxKey), cmp.Compare(k.folderKey, other.folderKey), cmp.Compare(k.uid, other.uid))
 }
 
+// hasRank reports whether only their locations order k and other.
+func (k timeKey) hasRank(other timeKey) bool {
+	return k.unixTime == other.unixTime && k.identity == other.identity
+}
+
 // cursorLayout says which parts the cursors and the ids of a source have.
 type cursorLayout struct {
 	hasFolders, hasMailboxes bool

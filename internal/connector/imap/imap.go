@@ -133,6 +133,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 			TextFieldNames: []string{email.FieldText, email.FieldLinks, email.FieldAttachmentText, query.UnsearchablePartsField},
 		},
 	}
+	if settings.MaxPageSize == 0 {
+		c.capabilities.MaxScanLimit = defaultMaxScanLimit
+	}
 	c.capabilities.MaxHintBytes = c.computeMaxHintBytes()
 	if c.layout.hasFolders {
 		c.capabilities.CursorFormat += fmt.Sprintf(" subfolders %t mailboxes %t", c.endpoint.includesSubfolders, c.layout.hasMailboxes)

@@ -41,6 +41,8 @@ type message struct {
 	sectionNames []string
 	// mayRepeat is true if the walk may have delivered the message before.
 	mayRepeat bool
+	// precedesCopy and hasReversibleCursor are those of source.Row.
+	precedesCopy, hasReversibleCursor bool
 	// folderCopies, if set, is the result of findFolderCopies. The row names all of them, and has the id from before the copy.
 	folderCopies []folder
 

@@ -16,7 +16,6 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -135,7 +134,7 @@ func (f *navigationFixture) checkRandomMoves(t *testing.T, random *rand.Rand, ha
 		request.StartTime = map[api.Order]string{api.OrderOldest: "2024-03-01", api.OrderNewest: "2024-03-02"}[request.Order]
 	}
 	// boundary is the index in expected at which the page of request starts, or at which it ends if isBackward.
-	boundary, isBackward, isTurning := 0, false, false
+	boundary, isBackward := 0, false
 	for range 1 + random.IntN(6) {
 		page := f.readPage(t, request)
 		if isBackward {
@@ -143,11 +142,10 @@ func (f *navigationFixture) checkRandomMoves(t *testing.T, random *rand.Rand, ha
 		}
 		end := boundary + len(page.subjects)
 		require.Equal(t, expected[boundary:end], page.unmarkedSubjects)
-		wasBackward := isBackward
 		if isBackward = boundary > 0 && (end == len(expected) || random.IntN(5) < 2); !isBackward {
 			boundary = end
 		}
-		request, isTurning = page.buildRequest(isBackward), isBackward != wasBackward
+		request = page.buildRequest(isBackward)
 	}
 	if isBackward {
 		slices.Reverse(expected)
@@ -166,7 +164,7 @@ func (f *navigationFixture) checkRandomMoves(t *testing.T, random *rand.Rand, ha
 		if isBackward {
 			slices.Reverse(page.unmarkedSubjects)
 		}
-		if !hasCopies && !isTurning {
+		if !hasCopies {
 			require.Equal(t, expected[len(delivered):][:len(page.subjects)], page.unmarkedSubjects)
 		}
 		delivered, request = append(delivered, page.subjects...), page.buildRequest(isBackward)
@@ -187,24 +185,53 @@ func checkCopyMovedAcrossATurn(t *testing.T, account fixture, copyCount int, has
 func TestCopyMovedAcrossATurnIsDelivered(t *testing.T) {
 	t.Parallel()
 	server := testserver.StartDovecot(t)
-	for _, copyCount := range []int{2, 5, 16} {
+	for _, copyCount := range []int{2, 5, 16, 17, 18, 40} {
 		for _, hasGateway := range []bool{false, true} {
 			checkCopyMovedAcrossATurn(t, fixture{server.SelectUser(fmt.Sprint("user", copyCount, "x", hasGateway))}, copyCount, hasGateway)
 		}
 	}
 }
 
+// TestMoveAmongManyCopiesAtAnyTurnLosesNone has pages that end among the copies, and other mail of that second around them.
+func TestMoveAmongManyCopiesAtAnyTurnLosesNone(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartDovecot(t)
+	for seed := range uint64(16) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		messages := slices.Repeat([]storedMessage{{folder: "c"}}, 17+random.IntN(20))
+		for index := range random.IntN(8) {
+			messages = append(messages, storedMessage{folder: "c", messageID: 1 + index})
+		}
+		f := newNavigationFixture(t, fixture{server.SelectUser(fmt.Sprint("user", seed))}, messages, false, seed&1 != 0)
+		request := api.SearchRequest{Query: "*", Order: []api.Order{api.OrderOldest, api.OrderNewest}[seed>>1&1], PageSize: new(100)}
+		expected := f.readPage(t, request).subjects
+		boundary := 16 + random.IntN(len(expected)-16)
+		request.PageSize = &boundary
+		second := f.readPage(t, api.SearchRequest{PageToken: f.readPage(t, request).NextPageToken, PageSize: new(1)})
+		previous := f.readPage(t, api.SearchRequest{PageToken: second.PreviousPageToken, PageSize: new(1 + random.IntN(boundary))})
+		moved := expected[boundary-random.IntN(2)*(1+random.IntN(boundary))]
+		f.moveMessage(t, moved, []string{"a", "e"}[random.IntN(2)])
+		remainder := f.readPage(t, api.SearchRequest{PageToken: previous.NextPageToken, PageSize: new(100)})
+		require.Subset(t, remainder.subjects, expected[boundary:], "seed %d", seed)
+		require.Subset(t, expected[boundary:], remainder.unmarkedSubjects, "seed %d", seed)
+	}
+}
+
 func TestMessageMovedAtATurnIsNotRepeated(t *testing.T) {
-	knownbug.Run(t, `the moved message is repeated`, func(t *testing.T) {
-		messages := []storedMessage{{folder: "c", messageID: 1}, {folder: "c", messageID: 2}, {folder: "c", messageID: 3}}
-		f := newNavigationFixture(t, fixture{testserver.StartDovecot(t).MailServer}, messages, false, false)
-		first := f.readPage(t, api.SearchRequest{Query: "*", Order: api.OrderOldest, PageSize: new(2)})
-		last := f.readPage(t, first.buildRequest(false))
-		first = f.readPage(t, last.buildRequest(true))
-		f.moveMessage(t, first.subjects[1], "a")
-		page := f.readPage(t, api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(100)})
-		require.NotContains(t, page.unmarkedSubjects, first.subjects[1])
-		require.Subset(t, page.subjects, last.subjects)
-		require.Equal(t, last.subjects, page.subjects, "the moved message is repeated")
+	t.Parallel()
+	messages := []storedMessage{{folder: "c", messageID: 1}, {folder: "c", messageID: 2}, {folder: "c", messageID: 3}}
+	runOnEveryRoute(t, testserver.StartDovecot(t), messages, func(t *testing.T, f *navigationFixture) {
+		for _, order := range []api.Order{api.OrderOldest, api.OrderNewest} {
+			first := f.readPage(t, api.SearchRequest{Query: "*", Order: order, PageSize: new(2)})
+			last := f.readPage(t, first.buildRequest(false))
+			destination := map[api.Order]string{api.OrderOldest: "a", api.OrderNewest: "e"}[order]
+			f.moveMessage(t, last.subjects[0], destination)
+			previous := f.readPage(t, last.buildRequest(true))
+			require.Equal(t, first.subjects, previous.unmarkedSubjects)
+			f.moveMessage(t, first.subjects[1], destination)
+			page := f.readPage(t, api.SearchRequest{PageToken: previous.NextPageToken, PageSize: new(100)})
+			require.Equal(t, last.subjects, page.subjects)
+			require.Equal(t, last.subjects, page.unmarkedSubjects)
+		}
 	})
 }

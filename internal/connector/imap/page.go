@@ -78,6 +78,7 @@ func yieldRows(messages []*message, yield func(*source.Row) error) error {
 			continue
 		}
 		current.row.Cursor, current.row.MayRepeat = current.cursor, current.mayRepeat
+		current.row.PrecedesCopy, current.row.HasReversibleCursor = current.precedesCopy, current.hasReversibleCursor
 		if err := yield(&current.row); err != nil {
 			return err
 		}

@@ -38,6 +38,8 @@ type request struct {
 	acceptsOmissions bool
 	// readsLabels is true if a search also reads the labels of Gmail.
 	readsLabels bool
+	// scanLimit is the limit of the caller. Limit is at most Capabilities.GetMaxLimit.
+	scanLimit int
 	// probeOnce sets opensOtherMailbox, the result of probeMailboxes.
 	probeOnce         sync.Once
 	opensOtherMailbox bool
@@ -48,6 +50,7 @@ func (c *connector) newRequest(pageRequest source.PageRequest) *request {
 		connector: c, PageRequest: pageRequest, account: &detachableAccount{account: pageRequest.Memory},
 		readsAttachments: email.ReadsAttachments(pageRequest.Residual), acceptsOmissions: pageRequest.NeedsFormat1Rows(),
 	}
+	r.scanLimit, r.Limit = r.Limit, min(r.Limit, c.capabilities.GetMaxLimit())
 	if !r.acceptsOmissions && searchesBodies(r.Filter) {
 		r.Filter = removeBodyPredicates(r.Filter)
 	}

@@ -88,3 +88,39 @@ func TestScanGivesTheRowsOfTheFullExtraction(t *testing.T) {
 		t.Logf("%s: %d matches", text, expectedMatchCount)
 	}
 }
+
+func TestScanOfSmallMessagesHasLongerRepliesWithTheSameRows(t *testing.T) {
+	t.Parallel()
+	const messageCount = defaultMaxLimit + 200
+	server := testserver.StartDovecot(t)
+	for folder, text := range map[string]string{"small": "text\r\n", "large": strings.Repeat("long text\r\n", 2500)} {
+		messages := make([]string, messageCount)
+		for index := range messages {
+			messages[index] = "Subject: mail\r\n\r\n" + text + map[int]string{0: "zebra"}[index%100]
+		}
+		server.WriteMaildir(server.Username, folder, messages)
+	}
+	for _, test := range []struct {
+		folder, keys     string
+		expectedRowCount int
+	}{
+		{"small", "", messageCount},
+		{"small", "max_daily_download_bytes: 1GB", defaultMaxLimit},
+		{"small", "max_page_size: 300", 300},
+		{"large", "", defaultMaxLimit},
+	} {
+		connector := openConnector(t, server.FormatEntry(test.folder)+test.keys)
+		request, rowCount := conformance.NewRequest(t, connector, "zebra"), 0
+		request.Order, request.Limit = source.OrderSource, max(connector.Capabilities().MaxScanLimit, connector.Capabilities().MaxLimit)
+		request.Cursor = cursorLayout{maxBytes: defaultMaxCursorBytes}.newUIDCursor(uidPosition{spacing: 1})
+		next, err := connector.FetchPage(t.Context(), request, func(row *source.Row) error {
+			rowCount++
+			require.Equal(t, fmt.Sprint(rowCount), string(row.ID))
+			require.True(t, rowCount%100 != 1 || !row.Excluded, "row %d", rowCount)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, test.expectedRowCount, rowCount, "%+v", test)
+		require.Equal(t, rowCount < messageCount, next.Valid)
+	}
+}

@@ -52,7 +52,7 @@ func (w *timeWalk) encodeCopyCursor(key, next timeKey, delivered copyProgress, f
 		stored.folderKey = next.folderKey
 	}
 	cursor := w.layout.encodeTimeCursor(stored, w.estimateSpacing(found))
-	if int(w.direction)*key.compare(stored) > 0 || int(w.direction)*next.compare(stored) <= 0 || stored.folderKey == w.getLastKey(0, 0).folderKey {
+	if int(w.direction)*key.compare(stored) > 0 || int(w.direction)*next.compare(stored) <= 0 || stored.folderKey == 0 || stored.folderKey == math.MaxUint32 {
 		return cursor[1:]
 	}
 	return cursor
@@ -65,6 +65,9 @@ func (w *timeWalk) readCursor(cursor string) (err error) {
 		cursor = "\x00" + cursor
 	}
 	w.after, w.spacing, err = w.layout.decodeTimeCursor(cursor)
+	if w.layout.hasFolders && !isShortened && w.KeyRules.HasCurrentTieOrder() {
+		w.reverseCursor()
+	}
 	w.storedLocation = w.after.location
 	switch last := w.getLastKey(0, 0); {
 	case !w.layout.hasFolders:
@@ -77,6 +80,16 @@ func (w *timeWalk) readCursor(cursor string) (err error) {
 		return errMalformedCursor
 	}
 	return err
+}
+
+// reverseCursor turns the cursor of a message without copies around if a walk in the opposite direction has made it. Its location is then the
+// last one in that direction, which is the complement of the last one in this.
+func (w *timeWalk) reverseCursor() {
+	last := w.getLastKey(0, 0)
+	hasOppositeMailbox := !w.layout.hasMailboxes || w.after.mailboxKey == ^last.mailboxKey&(1<<(8*mailboxKeyBytes)-1)
+	if w.after.folderKey == ^last.folderKey && hasOppositeMailbox {
+		w.after.location, w.hint = location{last.mailboxKey, last.folderKey, ^w.after.uid}, ""
+	}
 }
 
 // selectRemainingCopies applies copyProgress.selectRemaining to the copies among which the cursor is.

@@ -213,8 +213,11 @@ func (w *timeWalk) newRefusedRange(owner mailbox) keyRange {
 
 // buildPage returns the first messages of found. mailboxes is in the order of their keys.
 func (w *timeWalk) buildPage(found keyRange, mailboxes []mailbox) (result page) {
+	previous := w.after
 	for keys := found.keys; len(keys) > 0 && len(result.messages) <= w.Limit; {
 		copies := keys[:countCopies(keys, keys[0])]
+		isUnique := !keys[0].hasRank(previous) && (len(keys) == 1 || !keys[0].hasRank(keys[1]))
+		previous = keys[0]
 		keys = keys[len(copies):]
 		ownerIndex, _ := slices.BinarySearchFunc(mailboxes, copies[0].mailboxKey, func(listed mailbox, key uint64) int { return cmp.Compare(listed.key, key) })
 		var delivered copyProgress
@@ -227,12 +230,13 @@ func (w *timeWalk) buildPage(found keyRange, mailboxes []mailbox) (result page) 
 				listed = &message{location: key.location, owner: mailboxes[ownerIndex]}
 			}
 			listed.keyTime, listed.mayRepeat = time.Unix(key.unixTime, 0), delivered.mayRepeat
+			listed.hasReversibleCursor = isUnique && w.layout.hasFolders && w.KeyRules.HasCurrentTieOrder()
 			delivered = delivered.addDelivery(key)
-			if w.layout.hasFolders && index+1 < len(copies) {
+			if listed.precedesCopy = w.layout.hasFolders && index+1 < len(copies); listed.precedesCopy {
 				listed.cursor = w.encodeCopyCursor(key, copies[index+1], delivered, found)
 			} else {
 				// A cursor after all copies of a message still follows it when it is moved to another mailbox.
-				if len(keys) == 0 || keys[0].unixTime != key.unixTime || keys[0].identity != key.identity {
+				if len(keys) == 0 || !keys[0].hasRank(key) {
 					key.mailboxKey = w.getLastKey(key.unixTime, 0).mailboxKey
 				}
 				listed.cursor = w.encodeCursor(key, found)

@@ -55,11 +55,13 @@ func (r *request) listMessagesByUID(ctx context.Context) (result page, err error
 		if !found.next.Valid && index+1 < len(mailboxes) {
 			result.next = r.layout.newUIDCursor(after.moveToMailbox(mailboxes[index+1]))
 		}
+		if index > 0 {
+			result.truncate(r.Limit)
+		}
 		if found.next.Valid || len(result.messages) >= r.Limit {
 			break
 		}
 	}
-	result.truncate(r.Limit)
 	return result, nil
 }
 
@@ -100,7 +102,7 @@ func (r *request) prepareSearches(ctx context.Context, mailboxes []mailbox, afte
 			}
 		}
 		if index == 0 {
-			template.prefetchCount = r.Limit
+			template.prefetchCount, template.mayExceedLimit = r.Limit, true
 		}
 		searches[index] = sync.OnceValues(func() (page, error) {
 			release, err := r.admitDownload(ctx, target, template.prefetchCount)

@@ -28,6 +28,8 @@ type folderWalk struct {
 	after uidPosition
 	// prefetchCount bounds the messages that are downloaded in the round trip of the search.
 	prefetchCount int
+	// mayExceedLimit is true if the reply starts in this mailbox, so that it may hold up to scanLimit of its messages.
+	mayExceedLimit bool
 	// guessDistance is the number of UIDs that probably hold the matches which the reply lacks before this mailbox.
 	guessDistance int64
 	// startNextMailbox receives what remains of guessDistance after this mailbox.
@@ -103,11 +105,16 @@ func (w *folderWalk) listMessages() (page, error) {
 	if err := w.checkMoves(&plan, folders); err != nil {
 		return page{}, err
 	}
-	result := w.buildPage(plan, prefetched)
-	if refused := w.findRefusal(); refused != nil && plan.isAtEnd {
-		return w.appendRefusal(result, refused)
+	limit, err := w.chooseReplyLimit(plan.segments)
+	if err != nil {
+		return page{}, err
 	}
-	return result, nil
+	result := w.buildPage(plan, prefetched, limit)
+	if refused := w.findRefusal(); refused != nil && plan.isAtEnd {
+		result, err = w.appendRefusal(result, refused)
+	}
+	result.truncate(limit)
+	return result, err
 }
 
 // runGuess sends the searches of guess and the first FETCH of their likely matches, and returns the current folders.
@@ -186,7 +193,7 @@ func (w *folderWalk) computeBudgets() (uidBudget, messageBudget uint64) {
 	if !searchesBodies(w.Filter) {
 		messageBudget *= maxWindowCount
 	}
-	uidBudget = uint64(w.after.spacing.getDistance(2*w.Limit + spareMatchCount))
+	uidBudget = uint64(w.after.spacing.getDistance(2*w.getSearchLimit() + spareMatchCount))
 	switch {
 	case w.after.spacing != 0:
 		return uidBudget, messageBudget
@@ -337,12 +344,12 @@ func (w *folderWalk) estimateSpacing(plan *searchPlan) spacing {
 	return max(mean, newSpacing(int64(firstWindowCount*w.options.SearchWindow), int64(2*w.Limit)))
 }
 
-// buildPage returns the matches of plan, up to one more than the limit. It reuses those among prefetched.
-func (w *folderWalk) buildPage(plan searchPlan, prefetched *prefetch) (result page) {
+// buildPage returns the matches of plan, up to one more than limit. It reuses those among prefetched.
+func (w *folderWalk) buildPage(plan searchPlan, prefetched *prefetch, limit int) (result page) {
 	plan.end.spacing = w.estimateSpacing(&plan)
 	for segmentIndex, searched := range plan.segments {
 		position := plan.starts[segmentIndex]
-		for index, uid := range searched.matches[:min(len(searched.matches), w.Limit+1-len(result.messages))] {
+		for index, uid := range searched.matches[:min(len(searched.matches), limit+1-len(result.messages))] {
 			found := prefetched.messageByLocation[location{w.mailbox.key, searched.folder.key, uid}]
 			if found == nil {
 				found = w.newMessage(searched.folder, uid)

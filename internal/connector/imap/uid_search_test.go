@@ -28,7 +28,7 @@ func TestEveryCursorOfAPageDecodes(t *testing.T) {
 		pageRequest := source.PageRequest{Filter: searched.filter, Limit: 1 + random.IntN(lastUID/2)}
 		walk := folderWalk{operation: &operation{request: &request{connector: &connector{layout: layout}, PageRequest: pageRequest}}}
 		plan := searchPlan{segments: []*segment{searched}, starts: []uidPosition{{location: location{folderKey: 7}}}}
-		for index, listed := range walk.buildPage(plan, &prefetch{}).messages {
+		for index, listed := range walk.buildPage(plan, &prefetch{}, walk.Limit).messages {
 			position, err := layout.decodeUIDCursor(string(listed.cursor))
 			require.NoError(t, err, "seed %d", seed)
 			require.Equal(t, searched.matches[index], position.uid, "seed %d", seed)

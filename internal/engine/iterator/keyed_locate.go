@@ -294,7 +294,11 @@ func (r *tieRun) mayHaveMovedTies(cut int) bool {
 	if !r.rules.hasMovableTies || r.tieDigest == unknownDigest || !r.canRereadTies() {
 		return false
 	}
-	return r.tieCount < minDigestTies || int64(cut-r.start) < r.tieCount || r.contradictsDigest(int64(cut))
+	if r.tieCount < minDigestTies || int64(cut-r.start) < r.tieCount || r.contradictsDigest(int64(cut)) {
+		return true
+	}
+	digested := r.window.rows[cut-int(r.tieCount) : cut]
+	return countLeadingCopies(digested) == len(digested) // A further copy can have crossed all of them.
 }
 
 // needsEarlierTies reports whether the run has changed or shifted, and must be read from its start. The ties before the

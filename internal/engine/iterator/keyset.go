@@ -53,7 +53,11 @@ func (k *KeysetIterator) PlanReads(demand Demand) []*Read {
 		if k.needsReversal && k.cursor.Valid && capabilities.HasMovableTies() {
 			newCount = max(newCount, minDigestTies)
 		}
-		limit := min(k.missingCount+newCount, int64(capabilities.GetMaxLimit()))
+		maxLimit := capabilities.GetMaxLimit()
+		if k.contract.Order == source.OrderSource && k.missingCount == 0 {
+			maxLimit = max(maxLimit, capabilities.MaxScanLimit)
+		}
+		limit := min(k.missingCount+newCount, int64(maxLimit))
 		if capabilities.FixedPageSize || k.contract.HasTightQuota && k.contract.IsFiltered {
 			limit = max(limit, int64(capabilities.MaxPageSize))
 		}

@@ -59,6 +59,8 @@ type ScannedRow struct {
 	IsKeyInherited bool
 	// MayRepeat is source.Row.MayRepeat. Such a row without a key reports a gap in a keyset, and belongs to no segment.
 	MayRepeat bool
+	// PrecedesCopy and HasReversibleCursor are those of source.Row.
+	PrecedesCopy, HasReversibleCursor bool
 	// ContentHash is zero unless the stream has ClassUnordered. It covers a match, or the time of any other row.
 	ContentHash uint16
 	// Cursor resumes after the row. It is empty unless the source has source.CursorKeyset.

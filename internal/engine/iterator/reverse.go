@@ -1,6 +1,10 @@
 package iterator
 
-import "github.com/fedsearch/fedsearch/internal/source"
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/internal/source"
+)
 
 // reverse returns Batch.Reversed for the first of rows, which follows before. isLast is true if rows end their
 // selection.
@@ -22,6 +26,15 @@ func reverse(contract *Contract, before *keyedPosition, rows []ScannedRow, isLas
 	return &Continuation{Key: LastKey, Position: ended.encode()}
 }
 
+// countLeadingCopies returns the number of rows that the first one and its following copies take.
+func countLeadingCopies(rows []ScannedRow) int {
+	index := slices.IndexFunc(rows, func(row ScannedRow) bool { return !row.PrecedesCopy })
+	if index < 0 {
+		return len(rows)
+	}
+	return index + 1
+}
+
 // reverseInsideRun is reverse for a row that ties may precede. In the opposite order, it and the later ties are
 // consumed.
 func reverseInsideRun(contract *Contract, rows []ScannedRow, isLast bool) *Continuation {
@@ -30,7 +43,7 @@ func reverseInsideRun(contract *Contract, rows []ScannedRow, isLast bool) *Conti
 	isRunEnded := tieCount < len(rows) || isLast
 	hasPartialDigest := !isRunEnded && tieCount >= minDigestTies && capabilities.HasMovableTies()
 	if hasPartialDigest {
-		tieCount = minDigestTies
+		tieCount = min(tieCount, max(minDigestTies, countLeadingCopies(rows)+1)) // A digest of copies alone is not trusted.
 	}
 	position := keyedPosition{key: rows[0].Key.Reverse(), tieCount: int64(tieCount)}
 	position.setAnchor(&rows[0])
@@ -43,7 +56,7 @@ func reverseInsideRun(contract *Contract, rows []ScannedRow, isLast bool) *Conti
 	opposite.Ordering.IsDescending = !contract.Ordering.IsDescending
 	reversed := &keyedProof{keyedPosition: position, rules: newKeyedRules(&opposite, &position)}
 	var cursor source.Cursor
-	if capabilities.ReversesCursors && rows[0].Cursor != "" {
+	if (capabilities.ReversesCursors || rows[0].HasReversibleCursor) && rows[0].Cursor != "" {
 		cursor = source.NewCursor(rows[0].Cursor)
 	}
 	return new(reversed.newContinuation(cursor))

@@ -314,6 +314,7 @@ func (c *collector) addScannedRow(row *source.Row, isMatch bool) error {
 		textBytes += len(id) - len(row.ID)
 	}
 	scanned := iterator.ScannedRow{ID: c.copyText(id, textBytes), Hash: xxh3.Hash(id), MayRepeat: row.MayRepeat}
+	scanned.PrecedesCopy, scanned.HasReversibleCursor = row.PrecedesCopy, row.HasReversibleCursor
 	if definition.HasStableCursors() && len(row.Cursor) > 0 {
 		scanned.Cursor = c.copyText(row.Cursor, textBytes)
 		if err := definition.checkCursorSize(scanned.Cursor); err != nil {

@@ -83,7 +83,10 @@ func TestHopCarriesEveryField(t *testing.T) {
 	for field := range reflect.TypeFor[source.Row]().Fields() {
 		names = append(names, field.Name)
 	}
-	assert.Equal(t, []string{"ReplyStreamFormat", "Memory", "IsUnverified", "Record", "Cursor", "Locator", "Excluded", "IsMatch", "OmittedBytes", "MayRepeat", "ReleaseParser"}, names)
+	assert.Equal(t, []string{
+		"ReplyStreamFormat", "Memory", "IsUnverified", "Record", "Cursor", "Locator", "Excluded", "IsMatch", "OmittedBytes", "MayRepeat",
+		"PrecedesCopy", "HasReversibleCursor", "ReleaseParser",
+	}, names)
 }
 
 func TestOptionalInterfacesCrossTheHop(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	flagHasCursor
 	flagMayRepeat
 	flagUnread
+	flagPrecedesCopy
+	flagHasReversibleCursor
 )
 
 // rowEncoder applies the residual filter on the owner. The client neither parses nor matches a row that fails it, and
@@ -38,6 +40,12 @@ func (e *rowEncoder) appendRow(chunk []byte, row *source.Row) []byte {
 	}
 	if row.MayRepeat {
 		flags |= flagMayRepeat
+	}
+	if row.PrecedesCopy {
+		flags |= flagPrecedesCopy
+	}
+	if row.HasReversibleCursor {
+		flags |= flagHasReversibleCursor
 	}
 	var reason source.UnreadReason
 	if !isMatch && row.MayBeUnread() {
@@ -95,7 +103,8 @@ func (d *rowDecoder) readRow() {
 	flags := d.readNumber()
 	row.Excluded = flags&flagExcluded != 0
 	row.IsMatch = !row.Excluded
-	row.MayRepeat = flags&flagMayRepeat != 0
+	row.MayRepeat, row.PrecedesCopy = flags&flagMayRepeat != 0, flags&flagPrecedesCopy != 0
+	row.HasReversibleCursor = flags&flagHasReversibleCursor != 0
 	row.Cursor = d.readString()
 	if flags&flagHasCursor == 0 {
 		row.Cursor = nil

@@ -32,14 +32,14 @@ func TestEveryFieldIsCarriedOrLocal(t *testing.T) {
 			carried: "Schema ConjunctionsOnly Sortable MaxRowBytes OrderedBy OrdersTiesByID ReversesTies MaySortNullsLast HasLocators HasContent Notices MaxLimit " +
 				"NullKeys ReadsSequentially IsUnverified MaxFileMemoryBytes FileLimit ClosedFields MaxPageSize FixedPageSize RowCost CursorType RangeCursors " +
 				"MaxCursorBytes MaxTimeCursorBytes MaxHintBytes MaxIDBytes ReversesCursors OpaqueRowCursors PrefersRanges PushesByField HasTimeInEveryRow",
-			local: "CursorFormat AppliesWholeFilter RequestsRunAhead SettingHashes ReportsStreamFormat MayOmitStreamFormat GatewaySettings",
+			local: "CursorFormat AppliesWholeFilter RequestsRunAhead SettingHashes ReportsStreamFormat MayOmitStreamFormat GatewaySettings MaxScanLimit",
 		},
 		reflect.TypeFor[source.PageRequest](): {
 			carried: "Filter Order Cursor Limit Locators Residual OmitsContent KeepsSourceOrder KeyRules RuleRevision IsUnverified " +
 				"UsesContract ReadsSequentially StreamFormat ReplyStreamFormat MaxFileMemoryBytes MaxFileBytes MaxTextBytes MaxHintBytes",
 			local: "IsProbe Memory RetainedFields UsesRangeCursors",
 		},
-		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes ReleaseParser"},
+		reflect.TypeFor[source.Row]():     {carried: "Record Cursor Locator MayRepeat", local: "Excluded IsMatch OmittedBytes ReleaseParser PrecedesCopy HasReversibleCursor"},
 		reflect.TypeFor[source.Content](): {carried: "Body FileName MediaType ByteCount UIDValidity", local: "IsRequestInFlight Resume"},
 		reflect.TypeFor[source.Error]():   {carried: "Code Detail RetryAfter IsAuthenticationFailure IsResultCap", local: "Transient IsConnectionFailure IsInternalError"},
 		reflect.TypeFor[source.Notice]():  {carried: "Field Code Detail"},

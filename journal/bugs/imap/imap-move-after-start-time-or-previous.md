@@ -20,14 +20,16 @@ Graph requests immutable ids, so a move does not change its rows' ids.
 **Cost.** After `start_time` or Previous, a token holds a cursor and a range origin for each such source. A page that may start among that source's ties
 requests at least 16 messages from it. A deletion among the ties at a change of direction also repeats them with the mark.
 
-**Still open.** A copy is lost if, at a change of direction, it is moved across 16 or more copies of the same message
-(`TestCopyMovedAcrossATurnAndSixteenCopiesIsDelivered`). The order is also trusted if the position has neither a cursor nor a usable digest: a reply
-ended inside the run after fewer than 16 ties, the token is at its least detail, or over 1,000 ties were consumed. A digest of the whole run would make each page
-download the rest of that run. A reversible cursor among copies needs a bit for its direction, which the cursor and a gateway's entry have no space for.
+**Many copies.** A copy was still lost if, at a change of direction, it was moved across 16 or more copies of the same message. A row now says whether its next row is a copy of it.
+The digest extends to the first row after the copies if the reply has that row, and a digest of copies alone is trusted only if it covers the run from its start.
+So an unchanged mailbox repeats a second with the mark if a page starts among 16 or more copies, and its reply ends among them.
+An earlier attempt distrusted every digest that covers only a part of the run. Then 4 of 48 seeds of `TestRandomMovesDuringNavigation` had pages of an unchanged mailbox without an unmarked row.
 
-An attempt made the verifier distrust every digest that covers only a part of the run. The copy then came, but 4 of 48 seeds of `TestRandomMovesDuringNavigation` failed:
-pages of an unchanged mailbox had no unmarked rows. It was dropped, since long runs of ties are far more common than 17 copies.
+**Mail without copies.** A move at a change of direction repeated the mail of that second with the mark, because the position had only hashes of ids. The cursor of a message without copies holds its time,
+its identity, and a location that follows all others in its direction. That location tells the direction, so the connector now turns such a cursor around, and the reversed position keeps it.
+Such a token is longer by that cursor, and a Previous page checks the digest of refusals as a Next page does.
 
-The marked repeat is open too (`TestMessageMovedAtATurnIsNotRepeated`). The position has only hashes of ids, to which a moved message and a new one of that second look the same.
+**What remains.** Among copies, a change of direction still has no cursor, so a move there repeats that second with the mark. The order is trusted if such a position has no usable digest either: a reply
+ended inside the run after fewer than 16 ties, the token is at its least detail, or over 1,000 ties were consumed.
 
-**Tests.** `TestRandomMovesDuringNavigation`, `TestCopyMovedAcrossATurnIsDelivered`.
+**Tests.** `TestRandomMovesDuringNavigation`, `TestCopyMovedAcrossATurnIsDelivered`, `TestMoveAmongManyCopiesAtAnyTurnLosesNone`, `TestMessageMovedAtATurnIsNotRepeated`.

@@ -20,7 +20,7 @@
 
 ## The cost to a word scan
 
-A scan of a large Maildir is four times slower. Every 4,096 messages it opens the folder four times: once to search, and once on each of three connections to download.
+The fix made a scan of a large Maildir four times slower. For every reply it opens the folder four times: once to search, and once on each of three connections to download.
 The search takes 3 ms, and each download 160 to 280 ms, where the whole batch took about 65 ms. The [first FETCH of a body](../../decisions/imap-folders.md#the-folder-stays-open) after EXAMINE
 scans the directory, so the cost of a batch should grow with the folder. Larger folders, mdbox and sdbox were not measured.
 
@@ -35,8 +35,11 @@ These figures are from `BenchmarkMailScan/plain` with 76,000 messages and 4 gate
 | The same with a `MaxLimit` of 16,384 | 84 | 0.95 |
 | The same with a `MaxLimit` of 32,768 | 89 | 0.94 |
 | With a `MaxLimit` of 4,096, and `maildir_very_dirty_syncs = yes` on the server | 95, 95 | 0.95, 0.96 |
+| With a `MaxScanLimit` of 16,384, and 42 for its parent | 74 | 1.02 |
 
 - **Keeping the folder open between the batches of a scan** was not built. A rotation between two batches would reset the index again.
-- **A larger `MaxLimit`** doubles the speed, to about half of the earlier one, and was not adopted. Stored gateway entries hold it as `max_limit`, so `fedsearch check` would report them as different.
-  It also applies to every other server, where a reply would take longer and reserve more of a [download budget](../../decisions/imap-download-budget.md).
+- **A larger `MaxLimit`** was not adopted. Stored gateway entries hold it as `max_limit`, the merge plans with it for every server, and a reply of large messages would take up to eight times as long.
+- **`MaxScanLimit`** was built instead. Only the keyset iterator reads it, for rows that an interleave has already demanded, so no entry, token or plan changes. The connector uses it on Dovecot without a
+  [download budget](../../decisions/imap-download-budget.md), if the structures of 64 messages promise at most 96 MiB. Every pipeline still closes its folders. It costs a round trip and 6 MB for each such reply
+  (`TestScanOfSmallMessagesHasLongerRepliesWithTheSameRows`). Time orders, and scans with a term on a date or a header, keep replies of 4,096.
 - **The server's setting** is not recommended in the manual, because Dovecot then assumes that no other program changes the Maildir.

@@ -15,7 +15,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - The format of a gateway's stream is pinned by a hash of 16 bits, so by reading about 1 change in 65,536 is not noticed.
 - By reading: the people file drops the login in `a@x (DWEISS)`.
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
-- OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later, and a stored time order ignores Gmail's hidden folders.
+- OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later.
 - On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails.
 - By reading: ServiceNow's probe of the scope accepts a readable column whose condition the server ignores for lack of `query_match`.
 
@@ -37,7 +37,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - The rate of new scans on one node is 22 pages/s, where d9fd47e2 had 32 ([the collapse](bugs/operations/burst-of-new-scans-collapses-a-node.md)).
 - The larger lease of new scans lowered their simulated rate at 512 MiB from 34 to 23 pages/s. One disturbed run of `BenchmarkOverload` then had a peak of 16 scans a second, against 21 to 24 with 62fbb870.
 - A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870, mostly for the hop through a source's owner.
-- A word scan of a large Maildir [has a third of its earlier speed](bugs/imap/open-folder-resets-rotated-index.md).
+- A word scan of a large Maildir [has about half of its earlier speed](bugs/imap/open-folder-resets-rotated-index.md).
 - Rows that are purged before an offset make each resume read a full reply, which [saturates a slow link](decisions/longer-reads.md).
 - Through gateways, overload still means a p99 of 2 to 3.5 s and up to 1,000 new connections a second at a site. One second had a p99 of 1.2 s, 8 s after replicas had frozen ([the fourth table](decisions/where-the-time-goes.md#past-the-main-load)).
 - Sources whose searched fields differ each bind the query, with no lease. A queued page counts 40 KiB however many sources it has.
@@ -89,13 +89,8 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K40 | Neither found nor listed: a compressed file in a hex dump, touching fields of other record formats, and unreadable base64 below 4 KiB. | Quoted base64, UTF-7, HZ, Punycode, text in dumps and tags inside a word are fixed. |
 | K41 | If an HTTP source answers a download with status 200 and an error in XML (on S3 also JSON), that error is searched in place of the file, with no sign. | An error with an `ETag` or `Last-Modified` is still searched in place of an object. |
 | K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. HTML in REST fields and stored markup are neither charged nor cancellable; an HTML body peaks at eight times its size, with at most 5.5 charged. | A fix is known. |
-| K44 | In `interleave`, a delivered mail that is moved to a later folder comes again under a new id, unmarked, **also in an export**. | A fix is known. |
-| K45 | At a change of direction between two mails of one second, a move repeats that second's mails with the mark. | Not examined. |
-| K46 | A copy that is moved across 16 or more copies of its message at a change of direction is lost until a catch-up. The manual does not name this case. | A fix is known. |
-| K47 | A busy mailbox (moves into over 3 finished folders), or a folder that is refused or opens again, fails the bookmark with `source_changed`. The source must be restarted. | A fix is known. |
+| K44 | In `interleave`, a delivered mail that is moved to a later folder comes again under a new id, unmarked. | [Fixed for exports](bugs/export/moved-mail-is-exported-twice-unmarked.md). No fix exists for a token alone. |
 | K48 | A link without `uid_validity` opens another mail after the only folder was replaced. | No fix exists, or an attempt failed. |
-| K50 | Gmail's "Folder size limits" hide older mail with no sign. | A fix is known. |
-| K51 | A Maildir that is restored beside its original shares its UIDVALIDITY, which can hide the copies. | A fix is known. |
 | K52 | Gmail's download budget starts at zero after a restart or a change of owner, and each replica has a whole one, so Google can still suspend the account. | Not examined. |
 | K53 | An OpenSearch node that has left its cluster, or a stale replica, omits the latest documents with no sign (121 of 200 in one walk). | [A node that resumes after a pause is refused.](bugs/opensearch/resumed-node-omits-documents.md) |
 | K54 | A long keyword beside a shorter one in an array is missed if it was indexed before `ignore_above` was raised. | No fix exists, or an attempt failed. |

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -60,6 +61,25 @@ func TestRowsResetTheCountOfEmptyReplies(t *testing.T) {
 		}
 		require.Equal(t, sparse.listRowNames(), requireWalk(t, newEmptyReplyEngine(t, 100, sparse), api.SearchRequest{Query: "zebra"}))
 	})
+}
+
+func TestEmptyRepliesOfDifferentSourcesDoNotAddUp(t *testing.T) {
+	for _, order := range []api.Order{api.OrderInterleave, api.OrderOldest, api.OrderNewest} {
+		for _, rowCount := range []int{0, 10} {
+			runOnFakeClock(t, fmt.Sprintf("%s, %d rows", order, rowCount), func(t *testing.T) {
+				var sources []*Source
+				var expected []string
+				for index := range 12 {
+					sparse := newTestSource(fmt.Sprintf("sparse-%02d", index), rowCount, matchAll)
+					sparse.mintsCursors, sparse.emptyReplies = true, map[int]int{0: 50}
+					created := newEngineSource(sparse.name, sparse, false)
+					created.MaxEmptyReplies = 100
+					sources, expected = append(sources, created), append(expected, sparse.listRowNames()...)
+				}
+				require.ElementsMatch(t, expected, requireWalk(t, newEngineOf(t, sources, 512<<20), api.SearchRequest{Query: "zebra", Order: order}))
+			})
+		}
+	}
 }
 
 func TestIncompleteWalkPassesOverAStalledSourceOnEveryLaterPage(t *testing.T) {

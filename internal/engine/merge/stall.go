@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/iterator"
@@ -104,6 +105,21 @@ func (w *Walk) checkProgress(index int) *source.Error {
 	}
 	w.refusedStallCost = min(cost, MaxStallCost)
 	return current.stall.NewError(w.plan.Sources[index].CanExpire)
+}
+
+// trackStall records batch, the current one of the source at index. The cost of earlier pages ends with the last stall that it
+// may belong to, although the new row may wait for those of other sources.
+func (w *Walk) trackStall(index int, batch *iterator.Batch) {
+	current := &w.inputs[index]
+	current.stall.AddBatch(batch)
+	if !current.continuesStall || batch.RowCount == 0 && !batch.IsLast {
+		return
+	}
+	current.continuesStall = false
+	hasOtherStall := slices.ContainsFunc(w.inputs, func(other input) bool { return other.continuesStall })
+	if !hasOtherStall && (current.countBufferedRows() > 0 || batch.IsLast) {
+		w.state.StallCost = 0
+	}
 }
 
 func (w *Walk) computeMaxStallCost(index int) int64 {

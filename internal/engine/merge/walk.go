@@ -282,8 +282,7 @@ func (w *Walk) acceptBatch(index int, batch *iterator.Batch) {
 	w.learnSiteFilter(index, batch)
 	current.skipRescannedRows()
 	current.replyCount++
-	current.stall.AddBatch(batch)
-	current.continuesStall = current.continuesStall && batch.RowCount == 0
+	w.trackStall(index, batch)
 	if batch.IsMatchlessRoundTrip() {
 		current.matchlessReplies++
 	}

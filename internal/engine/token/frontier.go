@@ -73,7 +73,8 @@ func (t *Token) newFrontier(state *merge.State, maxForm scanForm) *frontier {
 		// No key says which rows without a time a source without ranges has consumed.
 		needsContinuation := current.Continuation.Position != "" || current.Bound == iterator.LastKey
 		needsContinuation = needsContinuation && t.directory.mayLackRanges(walkPlan.Sources[index].Name)
-		if walkPlan.Sources[index].IsScanned && t.directory.mayLackRanges(walkPlan.Sources[index].Name) {
+		// The plan decides, since null_keys that is declared later does not move the rows that the walk has left for its end.
+		if walkPlan.Sources[index].IsScanned {
 			form, isLossless := selectScanForm(current, findScanStart(starts, index))
 			mayReduce := form <= maxForm && (form != formRestart || index != nextTailIndex && starts.IsAhead(index))
 			f.scanForms[index], needsContinuation = form, !isLossless && !mayReduce

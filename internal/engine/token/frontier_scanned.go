@@ -101,7 +101,7 @@ func (form scanForm) startScan(current *merge.SourceState) {
 func (t *Token) restoreUnreadGaps() {
 	for index := range t.State.Sources {
 		planned, stored := &t.Plan.Sources[index], &t.State.Sources[index].Continuation
-		if planned.IsScanned && stored.Position == "" && stored.Key.HasValue() && t.directory.mayLackRanges(planned.Name) {
+		if planned.IsScanned && stored.Position == "" && stored.Key.HasValue() {
 			*stored = iterator.NewKeyStart(stored.Key, iterator.GapUnread)
 		}
 	}

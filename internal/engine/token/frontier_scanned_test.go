@@ -72,3 +72,21 @@ func TestFullFrontierKeepsTheEndOfEveryScannedSource(t *testing.T) {
 		}
 	}
 }
+
+func TestScannedSourceKeepsItsRowsWithoutATimeOnceNullKeysIsDeclared(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	inputs, directory := newScannedDirectory(t, 1)
+	created := findFullCatalogToken(t, random, inputs, directory)
+	directory.connectorByName[inputs[0].Name] = inputs[1].Connector
+	state := generateWorstState(random, created.Plan)
+	state.Turn, state.Watermark.Key = 1, iterator.NewKey(0)
+	for index := range state.Sources {
+		state.Sources[index] = merge.SourceState{Bound: iterator.NewKey(1 + random.Int64N(1<<50)), HasHead: true}
+	}
+	state.Sources[0].Bound = iterator.LastKey
+
+	restored := created.RestoreState(state)
+	require.NotNil(t, restored)
+	require.True(t, restored.HasFrontier)
+	require.Zero(t, restored.Sources[0].Continuation, "the source starts after its first row")
+}

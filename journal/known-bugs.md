@@ -13,7 +13,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 
 ### Connectors
 - The format of a gateway's stream is pinned by a hash of 16 bits, so by reading about 1 change in 65,536 is not noticed.
-- By reading: the people file drops the login in `a@x (DWEISS)`.
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
 - OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later.
 - On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails.
@@ -21,8 +20,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 
 ### Queries
 - `person:` with a display name scans a MySQL table, and a PostgreSQL table without the indexes that `check` prints.
-- Seven or more short lines, and `-draft` before two plain lines, are refused as a list in a new search, although 62fbb870 joined them with AND.
-- `-a@x` with an address on the next line is read as a list, with no notice.
 - Under a gateway entry of 62fbb870, an alias misses display names until the entry is printed again.
 
 ### Exports and the web page

@@ -32,6 +32,8 @@ type rewrittenText struct {
 	namedText string
 	// previous is set if the text that was rewritten is itself the result of a rewrite.
 	previous *rewrittenText
+	// hasChangedReading is true if the text had a list whose items version 0.7.0 joined by AND.
+	hasChangedReading bool
 }
 
 // rewrittenList locates a list in the rewritten text. Each value counts code points.
@@ -69,7 +71,13 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 	var builder, namedBuilder strings.Builder
 	var lists []rewrittenList
 	var copiedOffset, builtLength int
+	var hasChangedReading bool
 	listBounds := listPattern.FindAllIndex(classes, -1)
+	for _, bounds := range listBounds {
+		if isExclusionAboveAddress(text, tokens[:bounds[0]], tokens[bounds[0]:bounds[1]]) {
+			bounds[0] = bounds[1] - 1
+		}
+	}
 	err := checkLists(text, tokens, classes, listBounds)
 	for _, bounds := range listBounds {
 		before, list, listClasses := tokens[:bounds[0]], tokens[bounds[0]:bounds[1]], classes[bounds[0]:bounds[1]]
@@ -83,7 +91,12 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 				"%q is either a search term or the start of a display name; write AND after a term, or write participants:(...) around the addresses", list[0].value)
 		}
 		start, end := findListStart(before, list[0]), list[len(list)-1].end
-		values := strings.Join(listValues(text, list, entries, keepsBrackets(before, classes[:bounds[0]])), ", ")
+		separator, sign := ", ", findListSign(before, list[0])
+		if isMinus(sign) && isAddressPair(text, list) {
+			separator = ",\n" // noteExcludedPair finds it in the text of a token.
+		}
+		values := strings.Join(listValues(text, list, entries, keepsBrackets(before, classes[:bounds[0]])), separator)
+		hasChangedReading = hasChangedReading || sign != "" || strings.ContainsAny(values, typographicDashes)
 		if after := (lexer{text, end}); !isDelimiter(after.peekCharacter()) {
 			values += " "
 		}
@@ -99,7 +112,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 		copiedOffset = end
 	}
 	rest := text[copiedOffset:]
-	return rewrittenText{text: builder.String() + rest, namedText: namedBuilder.String() + rest, lists: lists}, err
+	return rewrittenText{text: builder.String() + rest, namedText: namedBuilder.String() + rest, lists: lists, hasChangedReading: hasChangedReading}, err
 }
 
 // isInterruptedList reports whether the lists at the bounds first and second are parts of one pasted list, which has numbers, bullets

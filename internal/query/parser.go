@@ -256,7 +256,11 @@ func (p *parser) parseNot(current scope, operator string) (node, error) {
 		return node{}, p.failForeign("NOT "+p.getRest()[:length], "write a NOT (a W/5 b) for the rows in which no a is near b")
 	}
 	current.isNegated = !current.isNegated
+	firstTermIndex, isGroup := len(p.terms), p.peekCharacter() == '('
 	operand, err := p.parseUnary(current)
+	if operator != "NOT" && !isGroup {
+		p.noteExcludedPair(p.terms[firstTermIndex:])
+	}
 	if err == nil && p.isNewQuery && p.isTermContinued() {
 		return node{}, p.fail(p.offset, "NOT would end at the parenthesis; quote the whole term, or put a space there")
 	}

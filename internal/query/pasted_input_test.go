@@ -36,7 +36,12 @@ func TestPastedColumnIsAList(t *testing.T) {
 		require.NoError(t, err, typed)
 		assert.Equal(t, parsed.Bind(mailSchema), stored.Bind(mailSchema), typed)
 		assert.True(t, IsStoredAs(typed, parsed.GetText()), typed)
-		assert.Empty(t, parsed.ListNotes(), typed)
+		assert.Equal(t, parsed.ListNotes(), stored.ListNotes(), typed)
+		if isExcludedPair := strings.HasPrefix(expected, "invoice -(") && strings.Count(typed, "@") == 2 && strings.Contains(typed, "\n"); isExcludedPair && !strings.Contains(typed, "NOT") {
+			assert.Len(t, parsed.ListNotes(), 1, typed)
+		} else {
+			assert.Empty(t, parsed.ListNotes(), typed)
+		}
 	}
 }
 
@@ -45,11 +50,11 @@ func TestBrokenListIsRefusedAtItsFault(t *testing.T) {
 	for _, marked := range []string{
 		"@a, @b ^@c, @d", "@a, @b, @c ^@d", "@a ^@b; @c", "to:(@a, @b ^@c, @d)", "-to:@a,@b ^@c", "@a\n@b ^@c\n@d", "@a ^@b @c @d",
 		"to:(@a ^@b @c @d)", "invoice -@a ^@b @c", "from:@a ^@b @c", "@a, @b, ^@c@d", "^@a/@b",
-		"invoice -alice\t^bob\tcarol", "NOT alice\n^bob\ncarol", "-(alice\n^bob\ncarol)", "custodian:Alice\n^Bob\nCarol", "invoice -alice, ^bob, carol",
-		"-Dana Weiss\n^Bob Lee\nCarol King", "a\n^b\nc\nd\ne\nf\ng", "\"a b\"\n^c\nd\ne\nf\ng\nh", "text:(wire\n^fee\nbribe)",
+		"invoice -alice\t^bob\tcarol", "NOT Alice\n^Bob\nCarol", "-custodian:alice\n^bob\ncarol", "-(alice\n^bob\ncarol)", "custodian:Alice\n^Bob\nCarol", "invoice -alice, ^bob, carol",
+		"-Dana Weiss\n^Bob Lee\nCarol King", "a\n^" + strings.Repeat("b\n", 20), "a\t^b\tc\td\te\tf\tg", "text:(wire\n^fee\nbribe)",
 		"custodian:(Dana ^Weiss, Bob Lee)", "custodian:(alice, bob ^carol, dave)", "custodian:alice, bob carol, ^dave",
 		"custodian:(Dana\t^Weiss\nBob\tLee)", "custodian:(1. alice\n^2. bob)", "custodian:(ali*\n^bob*)", "from:(Weiss, Dana\n^Lee, Bob)",
-		"invoice -alice\n^\"Bob Lee\"\ncarol*\ntime>2024-03-01", "-text:alice\n^bob\ncarol", "x\n-a\n^b\nc\nd\ne\nf\ng",
+		"invoice -alice\n^\"Bob Lee\"\ncarol*\ntime>2024-03-01", "-text:Alice\n^Bob\nCarol", "x\n-a\n^b\nc\nd\ne\nf\ng",
 		"custodian:alice\t^bob\tcarol", "id:a17\n^a18\na19", "custodian:dweiss\n^u0417\nu0418", "custodian:a.lee\n^b.king\nc.day", "custodian:Lee\n^de Vries\nKing", "custodian:a\n^b\nc\nd\ne\nf\ng",
 		"from:Dana Weiss, ^Bob Lee, Carol King, Ann Day,\nAl Roy, Ed Fox, Jo Ott", "custodian:Dana Weiss; ^Ann de Vries;\nJan van Berg; Al de Roy",
 		"custodian:Dana Weiss, ^Bob Lee, Carol King, Ann Day, Al Roy, Ed Fox\nfee",

@@ -25,9 +25,17 @@ func rewriteLists(text string) (rewrittenText, error) {
 	columns := rewriteColumns(text)
 	rewritten, err := rewriteAddressLists(columns.text)
 	if columns.lists != nil {
-		rewritten.previous = &columns
+		rewritten.previous, rewritten.hasChangedReading = &columns, true
 	}
 	return rewritten, columns.relocateError(err)
+}
+
+// HasChangedReading reports whether Parse reads a part of text as a list that version 0.7.0 did not. A stored search that has only its
+// typed text then has no known meaning.
+func HasChangedReading(text string) bool {
+	text, _, _ = cutDefinitions(text)
+	rewritten, _ := rewriteLists(text)
+	return rewritten.hasChangedReading
 }
 
 // rewriteColumns makes a list of the names on consecutive lines in the parentheses of a field that isListedField. The parser refuses

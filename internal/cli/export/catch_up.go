@@ -83,6 +83,10 @@ func (e *exporter) resumePass(saved *checkpoint, manifest *Manifest, search Sear
 // runCatchUp starts or resumes a pass over the finished export of base, and returns the new manifest.
 func (e *exporter) runCatchUp(ctx context.Context, base *Manifest) (manifest *Manifest, err error) {
 	isResumed := e.state.Pass != nil
+	if !base.HasPastedList && query.HasChangedReading(base.Query) && (!isResumed || e.state.Pass.Appended == nil) {
+		return nil, fmt.Errorf("output file %q cannot be caught up: its query has terms that version 0.7.0 joined by AND and that are now a list; "+
+			"write AND or a comma between them, and export to another path", e.OutputPath)
+	}
 	if !isResumed {
 		if err := e.startPass(base); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 // A checkpoint of version 1 lacks the members from HasMayRepeatColumn on, one of version 2 lacks EscapesInnerFormulas, and one of
@@ -31,6 +32,8 @@ type Search struct {
 	Format          string   `json:"format"`
 	// Review replaces Query in the export of a Selection.
 	Review Review `json:"review,omitzero"`
+	// HasPastedList is query.HasChangedReading of Query. It is false in a search that version 0.7.0 has stored, and identifies nothing.
+	HasPastedList bool `json:"has_pasted_list,omitempty"`
 }
 
 // Content identifies the bytes of an output file, or of a prefix of it.
@@ -145,6 +148,7 @@ func (e *exporter) restoreState(search Search, isOutputCreated bool) (*Manifest,
 	case saved != nil && saved.Pass == nil && !isOutputCreated && (info.Size() > 0 || (saved.ByteCount == 0 && saved.isEqual(search))):
 		return nil, e.resumeFrom(saved, search)
 	case isDiscarded:
+		search.HasPastedList = query.HasChangedReading(search.Query)
 		e.state = newCheckpoint(search)
 		return nil, e.prepareEmptyOutput(saved, manifest, isOutputCreated)
 	case manifest == nil:

@@ -40,6 +40,8 @@ var (
 		`google-[^|]*|[ic]:0[^|]*)\|`)
 	// commentPattern captures an address and the display name in the parentheses after it.
 	commentPattern = regexp.MustCompile(`(@[^\s,;<>()]+) ?\((\p{Lu}[\pL\pM ,.'’-]*)\)`)
+	// loginPattern accepts one word that is not spelled as a name is.
+	loginPattern = regexp.MustCompile(`^(?:\p{Lu}{2}[\pL\pM.-]*|\pL+\.\pL[\pL.-]*)$`)
 	// nameSuffixPattern finds a department or a generation at the end of a name.
 	nameSuffixPattern = regexp.MustCompile(`\([^()]*\)$|, \d(?:nd|rd|th)$`)
 )
@@ -85,12 +87,17 @@ func splitAccount(account string) []string {
 	}
 }
 
-// removeComment returns a match of commentPattern without its display name. It returns the match itself if the name may be a list.
+// removeComment returns a match of commentPattern without its display name, or with its login as an item of its own. It returns the
+// match itself if the name may be a list.
 func removeComment(mailbox string) string {
-	if groups := commentPattern.FindStringSubmatch(mailbox); mayBeOneName(groups[2]) {
+	switch groups := commentPattern.FindStringSubmatch(mailbox); {
+	case loginPattern.MatchString(groups[2]):
+		return groups[1] + ";" + groups[2] + ";"
+	case mayBeOneName(groups[2]):
 		return groups[1] + ";"
+	default:
+		return mailbox
 	}
-	return mailbox
 }
 
 // removeDisplayName returns a match of mailboxPattern without its display name. It returns the match itself if the name may be a list.

@@ -1,0 +1,41 @@
+package query
+
+import (
+	"fmt"
+	"strings"
+)
+
+// A minus before a column of addresses excludes all of them. Two addresses may also be an excluded and a required term on lines of
+// their own, so either reading of a pair has a note.
+
+// findListSign returns the minus or the ~ directly before first, the first token of a list, or "".
+func findListSign(before []listToken, first listToken) string {
+	if len(before) > 0 {
+		if last := before[len(before)-1]; last.class == classOther && last.end == first.start && (last.value == "~" || isMinus(last.value)) {
+			return last.value
+		}
+	}
+	return ""
+}
+
+func isMinus(sign string) bool { return len([]rune(sign)) == 1 && strings.Contains(minusSigns, sign) }
+
+// isAddressPair reports whether list is two addresses without names, on consecutive lines.
+func isAddressPair(text string, list []listToken) bool {
+	return len(list) == 3 && isAnyClass(list[0].class, "AM") && isAnyClass(list[2].class, "AM") &&
+		strings.ContainsAny(text[list[1].start:list[1].end], lineBreaksAndTab)
+}
+
+// isExclusionAboveAddress reports whether list is a pair whose minus starts a line, as in a query with one term on each line.
+func isExclusionAboveAddress(text string, before, list []listToken) bool {
+	return isMinus(findListSign(before, list[0])) && isAddressPair(text, list) && list[0].class == classAddress && list[2].class == classAddress &&
+		strings.ContainsAny(text[list[1].start:list[1].end], "\r\n") && (len(before) == 1 || before[len(before)-2].class == classLineBreakOrTab)
+}
+
+// noteExcludedPair adds a note if terms, the operand of a minus that has just been parsed, are two addresses on consecutive lines.
+func (p *parser) noteExcludedPair(terms []*term) {
+	if p.grammar >= Grammar7 && len(terms) == 2 && terms[0].field == "" && terms[0].isAddress() && terms[1].isAddress() &&
+		strings.HasSuffix(p.text[:terms[1].valueOffset], ",\n") {
+		p.notes = appendDistinct(p.notes, fmt.Sprintf("the minus excludes both %.60q and %.60q; write AND before the second to require it", terms[0].text, terms[1].text))
+	}
+}

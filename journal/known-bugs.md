@@ -15,7 +15,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - The format of a gateway's stream is pinned by a hash of 16 bits, so by reading about 1 change in 65,536 is not noticed.
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
 - OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later.
-- On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails.
+- On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails. [No search key avoids that](bugs/imap/date-range-reads-indexed-folder.md).
 - By reading: ServiceNow's probe of the scope accepts a readable column whose condition the server ignores for lack of `query_match`.
 
 ### Queries
@@ -88,7 +88,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. HTML in REST fields and stored markup are neither charged nor cancellable; an HTML body peaks at eight times its size, with at most 5.5 charged. | A fix is known. |
 | K44 | In `interleave`, a delivered mail that is moved to a later folder comes again under a new id, unmarked. | [Fixed for exports](bugs/export/moved-mail-is-exported-twice-unmarked.md). No fix exists for a token alone. |
 | K48 | A link without `uid_validity` opens another mail after the only folder was replaced. | No fix exists, or an attempt failed. |
-| K52 | Gmail's download budget starts at zero after a restart or a change of owner, and each replica has a whole one, so Google can still suspend the account. | Not examined. |
+| K52 | Gmail's download budget starts at zero after a restart or a change of owner, so Google can still suspend the account. | [An attempt failed](bugs/imap/download-budget-after-a-restart.md). |
 | K53 | An OpenSearch node that has left its cluster, or a stale replica, omits the latest documents with no sign (121 of 200 in one walk). | [A node that resumes after a pause is refused.](bugs/opensearch/resumed-node-omits-documents.md) |
 | K54 | A long keyword beside a shorter one in an array is missed if it was indexed before `ignore_above` was raised. | No fix exists, or an attempt failed. |
 | K55 | A number in Java's syntax, such as `12f`, is no possible match of a comparison that 12 fails. | Breaks no promise. |

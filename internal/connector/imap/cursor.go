@@ -19,8 +19,8 @@ const (
 	trailerBytes = 2
 	// uniqueStartFlag holds progress.hasUniqueStart in the last byte of a trailer, above 6 bits of spacing.
 	uniqueStartFlag spacing = 1 << 6
-	// rereadsCopiesFlag takes that bit in the byte that holds a rereadScope.
-	rereadsCopiesFlag = uniqueStartFlag
+	// rereadsFoldersFlag takes that bit in the byte that holds a rereadScope.
+	rereadsFoldersFlag = uniqueStartFlag
 	// timeBytes reaches beyond the year 9999.
 	timeBytes = 5
 	// spacingFlag marks a stored time that has 32 bits, with a spacing in the 7 above them. No time reaches this bit.
@@ -165,9 +165,9 @@ func (l cursorLayout) encodeUIDCursor(position uidPosition) []byte {
 		cursor = position.progress.appendTo(cursor)
 	}
 	if scope := position.progress.reread; scope != rereadsNothing {
-		last := ^maxSpacing | min(position.spacing, rereadsCopiesFlag-1)
-		if scope == rereadsCopies {
-			last |= rereadsCopiesFlag
+		last := ^maxSpacing | min(position.spacing, rereadsFoldersFlag-1)
+		if scope == rereadsFolders {
+			last |= rereadsFoldersFlag
 		}
 		return append(cursor, byte(last))
 	}
@@ -220,9 +220,9 @@ func (l cursorLayout) decodeUIDCursor(cursor string) (uidPosition, error) {
 	}
 	switch rest := reader.Bytes(); {
 	case l.hasFolders && len(rest) == 1 && spacing(rest[0]) > maxSpacing:
-		position.spacing, position.progress.reread = spacing(rest[0])%rereadsCopiesFlag, rereadsMailbox
-		if spacing(rest[0])&rereadsCopiesFlag != 0 {
-			position.progress.reread = rereadsCopies
+		position.spacing, position.progress.reread = spacing(rest[0])%rereadsFoldersFlag, rereadsMailbox
+		if spacing(rest[0])&rereadsFoldersFlag != 0 {
+			position.progress.reread = rereadsFolders
 		}
 		return position, nil
 	case l.hasFolders && len(rest) >= trailerBytes && spacing(rest[len(rest)-1]) > maxSpacing:

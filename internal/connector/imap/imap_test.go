@@ -136,7 +136,7 @@ func FuzzCursor(f *testing.F) {
 		layout := cursorLayout{hasFolders: hasFolders, hasMailboxes: hasFolders, maxBytes: 50}
 		f.Add(layout.encodeUIDCursor(uidPosition{location: location{5, 1, 9}, upcoming: upcoming}), uint8(3), hasFolders)
 		f.Add(layout.encodeUIDCursor(uidPosition{progress: progress{removals: 1<<22 + 1, hasTrailer: true}, upcoming: upcoming}), uint8(3), hasFolders)
-		f.Add(layout.encodeUIDCursor(uidPosition{progress: progress{reread: rereadsCopies}, spacing: 9}), uint8(0), hasFolders)
+		f.Add(layout.encodeUIDCursor(uidPosition{progress: progress{reread: rereadsFolders}, spacing: 9}), uint8(0), hasFolders)
 	}
 	f.Fuzz(func(t *testing.T, cursor []byte, upcomingBytes uint8, hasFolders bool) {
 		layout := cursorLayout{hasFolders: hasFolders, hasMailboxes: hasFolders}

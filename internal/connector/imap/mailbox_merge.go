@@ -54,6 +54,7 @@ func (m *mailboxMerge) listMessages(ctx context.Context) (page, error) {
 	if err := m.checkMailboxCount(); err != nil {
 		return page{}, err
 	}
+	hintedBounds := slices.Clone(m.remainders)
 	for round := range maxRoundCount {
 		if err := m.searchNextMailboxes(ctx, round == 0 && m.spacing != 0); err != nil {
 			return page{}, err
@@ -62,11 +63,26 @@ func (m *mailboxMerge) listMessages(ctx context.Context) (page, error) {
 	if len(m.searchByIndex) == 0 {
 		return page{}, nil // No mailbox has a further match.
 	}
+	if m.hasLostStorage(hintedBounds) {
+		return page{}, errStorageAbsent
+	}
 	listed, err := m.finishPage(m.mergeSearches(), m.mailboxes)
 	if m.writesHints {
 		listed.appendHints = m.appendHints
 	}
 	return listed, err
+}
+
+// hasLostStorage reports whether no searched mailbox has ever had a message, although the cursor shows that one had.
+func (m *mailboxMerge) hasLostStorage(hintedBounds []bounds.Bound) bool {
+	expectsMessage := m.Cursor.Valid && len(m.searchByIndex) == len(m.mailboxes)
+	for index, searched := range m.searchByIndex {
+		if searched.hasUIDs {
+			return false
+		}
+		expectsMessage = expectsMessage || hintedBounds[index].High != bounds.Infinity
+	}
+	return expectsMessage
 }
 
 func (m *mailboxMerge) checkMailboxCount() error {

@@ -125,10 +125,13 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 	next := uidPosition{location: location{mailboxKey: position.mailboxKey}}
 	if index := p.findUnreadIndex(position.folderKey, folders); index >= 0 {
 		next.folderKey = folders[index].key
-		next.progress = p
 		if p.reread == rereadsNothing && (p.sums.hasFolderKey(folders[index].alternateKey, folders[:index], points) || p.mayHaveReadFolder(folders, index)) {
 			return position, nil, errFolderCopied
 		}
+		if p.hasTrailer && !p.hasNewCopies(folders) && p.mayReplaceReadFolder(folders, index) {
+			p.markRemainder()
+		}
+		next.progress = p
 		return next, &folders[index], nil
 	}
 	return p.findGrownFolder(next, folders)
@@ -139,9 +142,9 @@ func (p progress) findGrownFolder(next uidPosition, folders []folder) (uidPositi
 	points := p.sums.detectPointMapping(folders)
 	grown, lastReadUID, isSolved := p.sums.findUniqueGrowth(folders, points)
 	switch {
-	case !isSolved && (p.reread == rereadsCopies || p.hasRemovals(folders)):
+	case !isSolved && p.hasRemovals(folders):
 		return next, nil, errMessagesMoved
-	case grown == nil && p.hasUniqueStart && slices.ContainsFunc(folders, func(f folder) bool { return f.sharesUIDValidity() }):
+	case grown == nil && p.hasNewCopies(folders):
 		return rereadCopies(folders).findGrownFolder(next, folders)
 	case !isSolved && p.sums.hasCopiedFolder(folders, points):
 		return next, nil, errFolderCopied
@@ -172,11 +175,19 @@ func (p progress) findUnreadIndex(folderKey uint32, folders []folder) int {
 	return slices.IndexFunc(folders, func(f folder) bool { return f.key > folderKey && !f.sharesUIDValidity() })
 }
 
-// mayHaveReadFolder reports whether a walk without hasUniqueStart may have read folders[index] under its alternateKey. Either sums
-// proves that only the folders before it were read, or removals that it has had its key since the start.
+// mayHaveReadFolder reports whether a walk without hasUniqueStart may have read folders[index] under its alternateKey.
 func (p progress) mayHaveReadFolder(folders []folder, index int) bool {
 	next := &folders[index]
-	if p.hasUniqueStart || next.alternateKey == 0 || next.messageCount == 0 || !p.hasTrailer && !next.sharesUIDValidity() {
+	if p.hasUniqueStart || next.alternateKey == 0 || !p.hasTrailer && !next.sharesUIDValidity() {
+		return false
+	}
+	return p.mayReplaceReadFolder(folders, index)
+}
+
+// mayReplaceReadFolder reports whether the walk may have read the messages of folders[index] under another key. Either sums
+// proves that only the folders before it were read, or removals that it has had its key since the start.
+func (p progress) mayReplaceReadFolder(folders []folder, index int) bool {
+	if folders[index].messageCount == 0 {
 		return false
 	}
 	for _, unread := range folders[index:] {

@@ -14,6 +14,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func TestUnconnectedExchangeLoginIsAnErrorAboutRights(t *testing.T) {
@@ -103,6 +104,50 @@ func TestGmailScanIsRefusedBeforeItsDownload(t *testing.T) {
 	conformance.RequireFailure(t, connector, conformance.NewRequest(t, connector, "zebra"), api.SourceOverlongPage, "Gmail suspends")
 	assert.False(t, hasDownloaded.Load())
 	conformance.CheckSearches(t, server.openFolder(t, "", "max_daily_download_bytes: 0"), map[string]string{"zebra": "5"})
+}
+
+// startBudgetServer serves one message of about 60 KB, and returns the entry of a source that may download 300 KB.
+func startBudgetServer(t *testing.T) string {
+	padding := strings.Repeat("x", 60_000)
+	server := scriptedServer{uids: []uint32{5}, editReply: strings.NewReplacer("{5}\r\nzebra", "{60006}\r\nzebra "+padding).Replace}
+	// A meter belongs to an address and a login, and another test may get the same port.
+	return strings.Replace(server.startListening(t, "", "max_daily_download_bytes: 300KB"), "username: a", "username: "+t.Name(), 1)
+}
+
+// countScans searches until the budget of the source is used up.
+func countScans(t *testing.T, connector source.Connector) (scanCount int) {
+	for ; scanCount < 100; scanCount++ {
+		if _, _, err := conformance.FetchRows(t.Context(), connector, conformance.NewRequest(t, connector, "zebra")); err != nil {
+			require.ErrorContains(t, err, "max_daily_download_bytes")
+			break
+		}
+	}
+	return scanCount
+}
+
+// deleteMeters removes what a restart would of the accounts of t.
+func deleteMeters(t *testing.T) {
+	meterByAccount.Range(func(key, _ any) bool {
+		if strings.HasSuffix(key.(string), " "+strings.ToLower(t.Name())) {
+			meterByAccount.Delete(key)
+		}
+		return true
+	})
+}
+
+func TestNewProcessHasADownloadBudget(t *testing.T) {
+	t.Cleanup(func() { deleteMeters(t) })
+	assert.InDelta(t, 3, countScans(t, openConnector(t, startBudgetServer(t))), 2)
+}
+
+func TestDownloadBudgetSurvivesARestart(t *testing.T) {
+	knownbug.Run(t, "scans after the restart", func(t *testing.T) {
+		t.Cleanup(func() { deleteMeters(t) })
+		entry := startBudgetServer(t)
+		require.Positive(t, countScans(t, openConnector(t, entry)))
+		deleteMeters(t)
+		assert.Zero(t, countScans(t, openConnector(t, entry)), "scans after the restart")
+	})
 }
 
 func TestDownloadMeterCountsTheLastDay(t *testing.T) {

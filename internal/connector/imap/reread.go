@@ -9,8 +9,9 @@ type rereadScope uint8
 
 const (
 	rereadsNothing rereadScope = iota
-	// rereadsCopies covers the folders that have come to share a UIDVALIDITY. A restored one can hold mail that its original has lost.
-	rereadsCopies
+	// rereadsFolders reads no folder from its start under a key that the walk has read. It covers the remainder of a mailbox in which a
+	// folder may have got another key, and the folders that have come to share a UIDVALIDITY, since a restored one can hold mail that its original has lost.
+	rereadsFolders
 	rereadsMailbox
 )
 
@@ -19,9 +20,10 @@ func (l cursorLayout) fitsRereadScope() bool {
 	return l.hasFolders && len(l.encodeUIDCursor(uidPosition{})) < l.maxBytes
 }
 
-// rereadCopies returns a progress in which the folders that share a UIDVALIDITY are unread, and all others are finished.
+// rereadCopies returns a progress in which the folders that share a UIDVALIDITY are unread, and all others are finished. It counts as
+// having removals, so that the walk ends only if it can tell where each message went.
 func rereadCopies(folders []folder) progress {
-	p := progress{sums: newPowerSums(folders), isCatchingUp: true, reread: rereadsCopies}
+	p := progress{sums: newPowerSums(folders), removals: 1, isCatchingUp: true, reread: rereadsFolders}
 	points := p.sums.detectPointMapping(folders)
 	for index := range folders {
 		if finished := &folders[index]; !finished.sharesUIDValidity() {
@@ -29,6 +31,18 @@ func rereadCopies(folders []folder) progress {
 		}
 	}
 	return p
+}
+
+// hasNewCopies reports whether folders share a UIDVALIDITY although none did when the walk entered the mailbox.
+func (p progress) hasNewCopies(folders []folder) bool {
+	return p.hasUniqueStart && slices.ContainsFunc(folders, func(f folder) bool { return f.sharesUIDValidity() })
+}
+
+// markRemainder makes the following rows of the mailbox possible repeats. A cursor without a trailer may have no space for that.
+func (p *progress) markRemainder() {
+	if p.hasTrailer {
+		p.hasTrailer, p.hasUniqueStart, p.reread = false, false, rereadsFolders
+	}
 }
 
 // hasCopiedFolder reports whether s has a term for the UIDVALIDITY that several of folders now share, so that all of those are unread under their keys.

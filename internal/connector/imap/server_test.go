@@ -64,7 +64,7 @@ func TestDovecot(t *testing.T) {
 func TestDovecotWithMdbox(t *testing.T) {
 	t.Parallel()
 	runTests(t, testserver.StartDovecot(t, "mail_location = mdbox:~/mail", "mail_max_userip_connections = 30").MailServer, map[string]func(fixture, *testing.T){
-		"Date": newConformanceTest("sortable: true"), "Changes": fixture.testChanges, "NewMail": fixture.testNewMail,
+		"Date": newConformanceTest("sortable: true"), "AllFolders": fixture.testAllFolders, "Changes": fixture.testChanges, "NewMail": fixture.testNewMail,
 		"FolderChanges": fixture.testFolderChanges, "Locators": fixture.testLocators, "MoveDuringARequest": fixture.testMoveDuringARequest,
 	})
 }
@@ -94,6 +94,8 @@ func newConformanceTest(keys string) func(fixture, *testing.T) {
 	return func(f fixture, t *testing.T) {
 		subject := conformance.NewSubject(t, Open, f.LoadDocuments(t)+keys)
 		subject.IsSlow = f.isCyrus()
+		expected := f.readServerContent(t)
+		t.Cleanup(func() { assert.Equal(t, expected, f.readServerContent(t), "the searches have changed the server") }) // It follows parallel subtests.
 		conformance.Run(t, subject)
 	}
 }

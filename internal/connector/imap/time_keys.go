@@ -61,7 +61,7 @@ func (w *timeWalk) listKeys(o *operation, planned *period) (result keyRange, err
 	}
 	result = keyRange{
 		keys: w.sortKeys(keys, horizon), horizon: horizon, prefetched: k.prefetch.messageByLocation,
-		isExhaustive: !o.trustsDates(), undatedDigest: k.undatedDigest,
+		isExhaustive: !o.trustsDates(), undatedDigest: k.undatedDigest, hasUIDs: o.hasAssignedUIDs(folders),
 	}
 	if !w.layout.hasFolders {
 		result.uidValidity = folders[0].uidValidity

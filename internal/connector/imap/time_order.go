@@ -57,6 +57,8 @@ type keyRange struct {
 	// withholds the time.
 	isExhaustive  bool
 	undatedDigest uint64
+	// hasUIDs is the result of hasAssignedUIDs for any of the mailboxes.
+	hasUIDs bool
 	// refusals is covered by undatedDigest too, in any search.
 	refusals []*refusal
 	// prefetched holds the messages whose download has begun. They may lie outside the range.
@@ -68,6 +70,7 @@ func (w *timeWalk) addRange(r *keyRange, other keyRange) {
 	r.refusals = append(r.refusals, other.refusals...)
 	r.keys = append(r.keys, other.keys...)
 	r.isExhaustive = r.isExhaustive || other.isExhaustive
+	r.hasUIDs = r.hasUIDs || other.hasUIDs
 	r.undatedDigest += other.undatedDigest
 	r.uidValidity = other.uidValidity
 	maps.Copy(r.prefetched, other.prefetched)
@@ -145,6 +148,9 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
+	if w.layout.hasFolders && w.Cursor.Valid && len(mailboxes) > 0 && !found.hasUIDs {
+		return page{}, errStorageAbsent
+	}
 	w.writesHints = w.needsUpcomingHints(found)
 	listed, err := w.finishPage(found, mailboxes)
 	if w.writesHints {
@@ -206,7 +212,7 @@ func (w *timeWalk) mergeKeys(ctx context.Context, mailboxes []mailbox, planned *
 }
 
 func (w *timeWalk) newRefusedRange(owner mailbox) keyRange {
-	refused := keyRange{horizon: w.end}
+	refused := keyRange{horizon: w.end, hasUIDs: true}
 	w.addRefusal(&refused, &refusal{owner: owner})
 	return refused
 }

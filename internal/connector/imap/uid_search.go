@@ -85,6 +85,9 @@ func (w *folderWalk) listMessages() (page, error) {
 	if err := w.checkUIDValidity(folders, w.after.folderKey); err != nil {
 		return page{}, err
 	}
+	if w.layout.hasFolders && w.after.folderKey != 0 && !w.hasAssignedUIDs(folders) {
+		return page{}, errStorageAbsent
+	}
 	w.needsArrivals = guess.leavesFolder || plan.leavesFolder
 	if plan.err != nil && len(plan.segments) == 0 {
 		if !w.isRepeated {
@@ -239,6 +242,8 @@ func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder
 	} else if hash != 0 && !hasChangedKey(folders, position.folderKey) {
 		sums = sums.addTerm(point, uint64(position.uid))
 		position.progress.sums = sums
+	} else if position.uid > 0 && !hasChangedKey(folders, position.folderKey) {
+		position.progress.markRemainder() // The folder may have got another UIDVALIDITY.
 	}
 	next, following, err := findNextFolder(position, finished, folders)
 	if !errors.Is(err, errMessagesMoved) || hash == 0 {

@@ -1,0 +1,19 @@
+package imap
+
+import (
+	"slices"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+)
+
+// A server whose mail storage is not mounted creates an empty INBOX. To a walk, every other folder then seems to have been deleted.
+
+// errStorageAbsent is the failure of a cursor that was made in mailboxes with messages, which now have never had one.
+var errStorageAbsent = &source.Error{Code: api.SourceChanged, Transient: true, Detail: "the mailbox has lost every folder that had mail, " +
+	"as when the server's storage is not mounted; try again, and if the folders were deleted restart this source"}
+
+// hasAssignedUIDs reports whether the mailbox with folders, which are those of the last listing, may ever have had a message.
+func (s *session) hasAssignedUIDs(folders []folder) bool {
+	return len(s.refusedFolders) > 0 || slices.ContainsFunc(folders, func(listed folder) bool { return listed.lastUID > 0 })
+}

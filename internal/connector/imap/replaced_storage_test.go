@@ -1,0 +1,105 @@
+package imap
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+)
+
+// newStorageServer has the folders in stateByName. Each has the UIDs 1 and 2, or none.
+func newStorageServer(stateByName *atomic.Pointer[map[string]folderState]) scriptedServer {
+	return scriptedServer{uids: []uint32{1, 2}, getReply: func(words []string) string {
+		states := *stateByName.Load()
+		state := states[strings.Trim(append(words, "")[1], `"`)]
+		switch words[0] {
+		case "LIST":
+			return "* LIST () NIL " + strings.Join(slices.Sorted(maps.Keys(states)), "\r\n* LIST () NIL ") + "\r\n"
+		case "STATUS":
+			return fmt.Sprintf("* STATUS %s (MESSAGES %d UIDNEXT %d UIDVALIDITY %d)\r\n", words[1], state.messageCount, state.lastUID+1, state.uidValidity)
+		case "EXAMINE":
+			return fmt.Sprintf("* %d EXISTS\r\n* OK [UIDNEXT %d]\r\n* OK [UIDVALIDITY %d]\r\n", state.messageCount, state.lastUID+1, cmp.Or(state.uidValidity, 999))
+		}
+		return ""
+	}}
+}
+
+func buildFolderStates(names ...string) map[string]folderState {
+	stateByName := map[string]folderState{}
+	for index, name := range names {
+		stateByName[name] = folderState{uidValidity: 100 + uint32(index), lastUID: 2, messageCount: 2}
+	}
+	return stateByName
+}
+
+func TestWalkWaitsForAnAbsentMailStorage(t *testing.T) {
+	var manyNames []string
+	for index := range maxUnboundedMailboxCount + 1 {
+		manyNames = append(manyNames, fmt.Sprint("user", index))
+	}
+	present, absent := buildFolderStates("INBOX", "Archive"), map[string]folderState{"INBOX": {uidValidity: 200}}
+	var stateByName atomic.Pointer[map[string]folderState]
+	for _, keys := range []string{"", "mailboxes: [ann, bob]", "mailboxes: [" + strings.Join(manyNames, ", ") + "]"} {
+		connector := newStorageServer(&stateByName).openFolder(t, "*", keys)
+		for _, order := range []source.Order{source.OrderSource, source.OrderOldest, source.OrderNewest} {
+			stateByName.Store(&present)
+			request := source.PageRequest{Order: order, MaxHintBytes: connector.Capabilities().MaxHintBytes, Limit: 1000}
+			rows, _, err := conformance.FetchRows(t.Context(), connector, request)
+			require.NoError(t, err)
+			for index, row := range rows[:3] {
+				request.Cursor = source.NewCursor(row.Cursor)
+				stateByName.Store(&absent)
+				conformance.RequireFailure(t, connector, request, api.SourceChanged, "storage")
+				stateByName.Store(&present)
+				remainder, _, err := conformance.FetchRows(t.Context(), connector, request)
+				require.NoError(t, err)
+				assert.Equal(t, conformance.ListIDs(rows[index+1:index+2]), conformance.ListIDs(remainder[:1]))
+			}
+			stateByName.Store(&absent)
+			assert.Empty(t, conformance.ReadRows(t, connector, source.PageRequest{Order: order}), "a new search of an empty account")
+		}
+	}
+}
+
+func TestFolderWithANewUIDValidityRepeatsNoMailUnmarked(t *testing.T) {
+	names := strings.Fields("A B C")
+	original := buildFolderStates(names...)
+	var stateByName atomic.Pointer[map[string]folderState]
+	listLocations := func(rows []conformance.Row) []string {
+		locations := listMember(t, rows, fieldFolder)
+		for index, id := range conformance.ListIDs(rows) {
+			locations[index] += id[len(id)-1:]
+		}
+		return locations
+	}
+	for _, route := range openRoutes(t, newStorageServer(&stateByName).openFolder(t, "*", "")) {
+		stateByName.Store(&original)
+		rows := conformance.ReadRows(t, route, source.PageRequest{})
+		// Each bit of mask selects a folder, and the highest gives it a lower UIDVALIDITY in place of a higher one.
+		for mask := 1; mask < 2<<len(names); mask++ {
+			changed := maps.Clone(original)
+			for index, name := range names {
+				if state := changed[name]; mask>>index&1 != 0 {
+					state.uidValidity += uint32(50 - 100*(mask>>len(names)))
+					changed[name] = state
+				}
+			}
+			stateByName.Store(&changed)
+			for index, row := range rows {
+				remainder := conformance.ReadRows(t, route, source.PageRequest{Cursor: source.NewCursor(row.Cursor)})
+				assert.Subset(t, listLocations(remainder), listLocations(rows[index+1:]), "mask %d, row %d", mask, index)
+				assert.Subset(t, listLocations(rows[index+1:]), listLocations(selectUnmarked(remainder)), "mask %d, row %d", mask, index)
+			}
+		}
+	}
+}

@@ -41,6 +41,8 @@ type Explanation struct {
 	// Terms lists the words and phrases that the query requires or accepts, for highlighting.
 	Terms   []Term              `json:"terms"`
 	Sources []SourceExplanation `json:"sources"`
+	// HasChangedReading is true if the query of the request has a pasted list whose items version 0.7.0 joined by AND.
+	HasChangedReading bool `json:"reading_changed,omitempty"`
 }
 
 // Term is a word, phrase or keyword of a query that is not negated.

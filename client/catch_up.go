@@ -112,20 +112,29 @@ func (p *catchUpPass) readSources(ctx context.Context) error {
 	return p.state.SecondWalk.Run(&p.firstWalk, p.options.DropSources, func(request api.SearchRequest) error { return p.readWalk(ctx, request) })
 }
 
-// readWalk inserts AND wherever the node refuses the query of a stored ledger as a pasted list.
-func (p *catchUpPass) readWalk(ctx context.Context, request api.SearchRequest) error {
-	for {
-		err := p.readBatches(ctx, request)
+// restateQuery returns the query of request with its original meaning. In that of an earlier ledger, it inserts AND wherever the node
+// refuses a pasted list.
+func (p *catchUpPass) restateQuery(ctx context.Context, request api.SearchRequest) (string, error) {
+	if p.ledger.state.HasPresentSyntax || request.Query == "" {
+		return request.Query, nil
+	}
+	for text := []rune(request.Query); ; {
+		explanation, err := p.server.Explain(ctx, api.ExplainRequest{SearchRequest: api.SearchRequest{Query: string(text), Sources: request.Sources}})
 		problem, isProblem := errors.AsType[*api.Problem](err)
-		text := []rune(request.Query)
-		if !isProblem || !problem.LacksOperator || !p.ledger.isStored || problem.Position < 1 || problem.Position > len(text) {
-			return err
+		switch {
+		case err == nil && explanation.HasChangedReading:
+			return "", ErrChangedQuery
+		case !isProblem || !problem.LacksOperator || problem.Position < 1 || problem.Position > len(text):
+			return string(text), err
 		}
-		request.Query = string(slices.Insert(text, problem.Position-1, []rune("AND ")...))
+		text = slices.Insert(text, problem.Position-1, []rune("AND ")...)
 	}
 }
 
-func (p *catchUpPass) readBatches(ctx context.Context, request api.SearchRequest) error {
+func (p *catchUpPass) readWalk(ctx context.Context, request api.SearchRequest) (err error) {
+	if request.Query, err = p.restateQuery(ctx, request); err != nil {
+		return err
+	}
 	isFirstWalk := p.state.Summary == nil
 	for batch, err := range p.server.streamBatches(ctx, request) {
 		if err != nil {
@@ -173,12 +182,12 @@ func (p *catchUpPass) selectNewRows(rows []api.Row, isFirstWalk bool) (newRows [
 			p.ledger.reportRepeat(p.server, &row)
 		}
 		row.MayRepeat, row.Late = status == ledger.StatusNewVersion, false
-		switch status {
-		case ledger.StatusNew, ledger.StatusNewVersion:
+		switch {
+		case status == ledger.StatusNew || status == ledger.StatusNewVersion || p.ledger.isServedVersion(&row):
+			p.ledger.recordDelivery(&row)
 			newRows = append(newRows, row)
-		case ledger.StatusHeld:
+		case status == ledger.StatusHeld:
 			p.ledger.heldRows = append(p.ledger.heldRows, row)
-		default:
 		}
 	}
 	return newRows
@@ -191,6 +200,7 @@ func (p *catchUpPass) finish() *CatchUpBatch {
 	for _, row := range p.ledger.heldRows {
 		if outcome := known.GetOutcome(known.IdentifyRow(&row)); !outcome.IsKnownRow() {
 			row.MayRepeat = outcome.HasOtherVersion
+			p.ledger.recordDelivery(&row)
 			rows = append(rows, row)
 		}
 	}

@@ -19,6 +19,9 @@ var (
 	ErrLedgerDamaged = ledger.ErrDamaged
 	// ErrForeignLedger means that a request has another query or other sources than its ledger.
 	ErrForeignLedger = errors.New("the ledger belongs to another search")
+	// ErrChangedQuery means that CatchUp cannot know what the query of a ledger of version 0.7.0 has meant.
+	ErrChangedQuery = errors.New("the query of the ledger has terms that version 0.7.0 joined by AND and that are now a list; " +
+		"write AND or a comma between them, and start a new ledger")
 )
 
 // Ledger remembers the rows that one search has delivered. It holds hashes and no content, in at most 32 bytes for each
@@ -26,14 +29,12 @@ var (
 //
 // A walk drops a row only if its source, its id and its fields repeat, of which a mail needs only the UIDVALIDITY and
 // the header. A row that repeats an id with other fields has MayRepeat. CatchUp takes an edited row for the known one,
-// unless its source has been reconfigured, so that its ids may name other records.
+// unless its source has been reconfigured, so that its ids may name other records, or had withheld the row's content.
 type Ledger struct {
 	rows  *ledger.Ledger
 	state ledgerState
 	// heldRows are the rows of an unfinished pass that may turn out to be moved or edited ones.
 	heldRows []api.Row
-	// isStored is true for the result of ReadLedger, whose query an earlier release may have accepted.
-	isStored bool
 }
 
 // ledgerState is the part of a Ledger that is stored as JSON.
@@ -41,9 +42,13 @@ type ledgerState struct {
 	Query   string    `json:"query"`
 	Sources []string  `json:"sources,omitempty"`
 	Order   api.Order `json:"order"`
+	// HasPresentSyntax is false in a ledger that version 0.7.0 has created, whose query a node of that version may have read.
+	HasPresentSyntax bool `json:"present_syntax,omitempty"`
 	// ScopeHashBySource holds the hash of the first scope in which each source was read, and IDHashBySource that of its first ledger.SplitIDHash.
 	ScopeHashBySource map[string][]byte `json:"scopes,omitempty"`
 	IDHashBySource    map[string][]byte `json:"id_hashes,omitempty"`
+	// WithheldRows holds a hash of each row that was last delivered without its content.
+	WithheldRows map[string]bool `json:"withheld_rows,omitempty"`
 	// NextPageToken continues the present walk. An iteration that starts elsewhere may revisit pages.
 	NextPageToken string `json:"next_page_token,omitempty"`
 	// IsFromStart is true if the ledger has every row of the present walk.
@@ -57,7 +62,7 @@ type ledgerState struct {
 // NewLedger returns an empty ledger for the Query, Sources and Order of search.
 func NewLedger(search api.SearchRequest) *Ledger {
 	return &Ledger{rows: ledger.New(), state: ledgerState{
-		Query: search.Query, Sources: sortNames(search.Sources), Order: cmp.Or(search.Order, api.OrderInterleave),
+		Query: search.Query, Sources: sortNames(search.Sources), Order: cmp.Or(search.Order, api.OrderInterleave), HasPresentSyntax: true,
 	}}
 }
 
@@ -65,7 +70,7 @@ func sortNames(names []string) []string { return slices.Compact(slices.Sorted(sl
 
 // ReadLedger returns the ledger that Save has written for search.
 func ReadLedger(reader io.Reader, search api.SearchRequest) (_ *Ledger, err error) {
-	loaded := &Ledger{isStored: true}
+	loaded := new(Ledger)
 	if loaded.rows, err = ledger.Read(reader, &loaded.state); err != nil {
 		return nil, err
 	}
@@ -97,6 +102,7 @@ func (l *Ledger) Add(row api.Row) {
 	if identity := l.rows.IdentifyRow(&row); !l.rows.Contains(identity) {
 		l.rows.Add(identity)
 	}
+	l.recordDelivery(&row)
 }
 
 // GetNextPageToken returns the token at which an iteration continues the last one, or "" if there is none.

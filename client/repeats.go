@@ -58,6 +58,7 @@ func (f *repeatFilter) acceptRow(row *api.Row) bool {
 		row.MayRepeat = true
 	default:
 	}
+	f.ledger.recordDelivery(row)
 	return true
 }
 

@@ -70,6 +70,20 @@ def save_checkpoint(path, checkpoint):
     os.replace(path + ".new", path)
 
 
+def read_later_lines(output, byte_count):
+    """Returns the lines after byte_count, and removes a line that an interruption has cut. The source may no longer have their rows."""
+    lines = set()
+    with open(output.name, "rb") as file:
+        file.seek(byte_count)
+        for line in file:
+            if not line.endswith(b"\n") or b"\0" in line:  # A power loss can leave a block of zeros.
+                break
+            lines.add(line)
+            byte_count += len(line)
+    output.truncate(byte_count)
+    return lines
+
+
 def download(query, output):
     checkpoint_path = output.name + ".checkpoint"
     checkpoint = {"query": query, "request": {"query": query, "page_size": 1000}, "byte_count": 0}
@@ -82,15 +96,19 @@ def download(query, output):
     if checkpoint["query"] != query or byte_count < checkpoint["byte_count"]:
         sys.exit(f"{checkpoint_path} belongs to another query or file")
     save_checkpoint(checkpoint_path, checkpoint)
-    output.truncate(checkpoint["byte_count"])  # The rows after the checkpoint come again.
+    later_lines = read_later_lines(output, checkpoint["byte_count"])  # These rows come again.
     while True:
         page = fetch_page(checkpoint["request"])
-        output.writelines(encode_value(row).encode() + b"\n" for row in page["rows"])
+        lines = [encode_value(row).encode() + b"\n" for row in page["rows"]]
+        output.writelines(line for line in lines if line not in later_lines)
+        later_lines.difference_update(lines)
         output.flush()
         os.fsync(output.fileno())
         if "next_page_token" not in page:  # A page may be short or empty before the end.
             break
-        checkpoint.update(request={"page_token": page["next_page_token"]}, byte_count=os.path.getsize(output.name))
+        checkpoint["request"] = {"page_token": page["next_page_token"]}
+        if not later_lines:  # Otherwise the next run must know those lines too.
+            checkpoint["byte_count"] = os.path.getsize(output.name)
         save_checkpoint(checkpoint_path, checkpoint)
     os.remove(checkpoint_path)
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -37,4 +38,27 @@ func TestDownloadExampleRefusesASecondRunAndKeepsNumbers(t *testing.T) {
 	rows, err := os.ReadFile(path)
 	require.NoError(t, err)
 	assert.Equal(t, `{"source":"mail","id":"0","fields":`+fields+"}\n", string(rows))
+}
+
+func TestDownloadExampleKeepsTheRowsAfterAnOldCheckpoint(t *testing.T) {
+	handler, path := apitest.NewHandler(3), filepath.Join(t.TempDir(), "rows.jsonl")
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	runExample := func() []byte {
+		command := exec.CommandContext(t.Context(), "python3", "../../docs/examples/download.py", apitest.Query, path)
+		command.Env = append(os.Environ(), "FEDSEARCH_SERVER="+server.URL)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
+		rows, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return rows
+	}
+	expected := runExample()
+	handler.Rows = handler.Rows[1:]
+	checkpoint := fmt.Appendf(nil, `{"query": %[1]q, "request": {"query": %[1]q}, "byte_count": 0}`, apitest.Query)
+	for _, content := range [][]byte{expected, expected[:len(expected)-1], expected[:len(expected)-5]} {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, os.WriteFile(path+".checkpoint", checkpoint, 0o600))
+		assert.Equal(t, string(expected), string(runExample()))
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
+	"github.com/fedsearch/fedsearch/internal/ledger"
 )
 
 func TestCatchUpOfAStoredLedgerRestatesAQueryThatIsRefusedAsAList(t *testing.T) {
@@ -29,11 +30,16 @@ func TestCatchUpOfAStoredLedgerRestatesAQueryThatIsRefusedAsAList(t *testing.T) 
 	_, err = countAddedRows(client.NewLedger(search))
 	require.ErrorContains(t, err, "separate terms")
 
-	var stored bytes.Buffer
-	require.NoError(t, client.NewLedger(search).Save(&stored))
-	known, err := client.ReadLedger(&stored, search)
-	require.NoError(t, err)
-	rowCount, err := countAddedRows(known)
+	rowCount, err := countAddedRows(readEarlierLedger(t, search))
 	require.NoError(t, err)
 	assert.Equal(t, node.mustCount(api.SearchRequest{Query: "two"}).Count, rowCount)
+}
+
+// readEarlierLedger returns an empty ledger with the state that version 0.7.0 has stored.
+func readEarlierLedger(t *testing.T, search api.SearchRequest) *client.Ledger {
+	var stored bytes.Buffer
+	require.NoError(t, ledger.New().Write(&stored, map[string]any{"query": search.Query, "order": api.OrderInterleave}))
+	known, err := client.ReadLedger(&stored, search)
+	require.NoError(t, err)
+	return known
 }

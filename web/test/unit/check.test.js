@@ -5,8 +5,8 @@ import { test } from "node:test";
 import { ProblemError } from "../../static/assets/model/client.js";
 import { CheckSession } from "../../static/assets/model/ledger/check-session.js";
 import { describeCheck } from "../../static/assets/model/ledger/notices.js";
+import { Pass } from "../../static/assets/model/ledger/pass.js";
 import { Review } from "../../static/assets/model/ledger/review.js";
-import { expectKnownBug } from "../known-bug.js";
 import { FakeLogStore, listIds, waitUntilIdle } from "./fakes.js";
 
 const HIDDEN_ROW = { source: "a", id: "hidden", fields: {} };
@@ -166,9 +166,54 @@ test("a silent result cap after the last match with a time hides no row, and is 
 });
 
 test("a check finds another row with the id of a row that was shown", async () => {
-  await expectKnownBug("the other row was not found", async (message) => {
-    const rows = [HIDDEN_ROW, { ...HIDDEN_ROW, fields: { text: "another record" } }];
-    const { session } = await startCheck(() => ({ rows }), [HIDDEN_ROW]);
-    assert.ok(session.countFoundRows() === 1, message);
-  });
+  const rows = [HIDDEN_ROW, { ...HIDDEN_ROW, fields: { text: "another record" } }];
+  const { session } = await startCheck(() => ({ rows }), [HIDDEN_ROW]);
+  assert.equal(session.countFoundRows(), 1);
+});
+
+const FIRST_VERSION = { source: "share", id: "1", fields: { name: "first" } };
+const SECOND_VERSION = { ...FIRST_VERSION, fields: { name: "second" } };
+
+/**
+ * Returns the rows that a check finds, and its gone counts. It also requires that the stored ledger then has them.
+ * @param {Api.Row[]} rows
+ * @param {Api.Row[]} shownRows
+ */
+async function findRows(rows, shownRows) {
+  const { session, review } = await startCheck(({ read_mode }) => ({ rows: read_mode ? [] : rows }), shownRows);
+  const foundFields = session.listedRows?.map(({ fields }) => fields) ?? [];
+  const goneCounts = [...(session.check?.result?.goneCounts ?? [])];
+  session.closeList();
+  await review.synchronize();
+  const reloaded = new Review(review.store, "dana", "zebra");
+  await reloaded.synchronize();
+  const pass = new Pass(reloaded);
+  pass.compareRows(rows, 0);
+  assert.deepEqual([pass.finish(["share"], []).goneCounts.size, pass.foundRows], [0, []]);
+  return [foundFields, goneCounts];
+}
+
+test("a check lists a second row with the id of a shown one, in either order, and no edit", async () => {
+  const expected = [[SECOND_VERSION.fields], []];
+  assert.deepEqual(await findRows([FIRST_VERSION, SECOND_VERSION], [FIRST_VERSION]), expected);
+  assert.deepEqual(await findRows([SECOND_VERSION, FIRST_VERSION], [FIRST_VERSION]), expected);
+  assert.deepEqual(await findRows([SECOND_VERSION], [FIRST_VERSION]), [[], []]);
+  const bothVersions = [[FIRST_VERSION.fields, SECOND_VERSION.fields], []];
+  assert.deepEqual(await findRows([FIRST_VERSION, SECOND_VERSION, SECOND_VERSION], []), bothVersions);
+});
+
+test("a row that is edited between the two walks of a check is not new", async () => {
+  const [shown, edited] = [FIRST_VERSION, SECOND_VERSION].map((row) => ({ ...row, source: "a" }));
+  const { session } = await startCheck(({ read_mode }) => ({ rows: [read_mode ? edited : shown] }), [shown]);
+  assert.equal(session.countFoundRows(), 0);
+});
+
+test("a check lists a row whose content was withheld once its source serves it", async () => {
+  for (const identity of [{}, { uid_validity: 7 }, { uid_validity: 7, message_id: "1@x" }]) {
+    const withheld = { ...FIRST_VERSION, fields: { ...identity, unsearched_fields: ["subject", "text"] } };
+    const served = { ...FIRST_VERSION, fields: { ...identity, text: "zebra" } };
+    assert.deepEqual(await findRows([served], [withheld]), [[served.fields], []]);
+    assert.deepEqual(await findRows([withheld], [withheld]), [[], []]);
+    assert.deepEqual(await findRows([withheld], [served]), [[], []]);
+  }
 });

@@ -289,7 +289,7 @@ export class Check {
     const isFinished = this.#listWalkSources(progress).every((name) => progress.finishedProbes?.includes(name));
     const needsPage = token && (!next.isReversed || !isFinished || failures.length > 0);
     this.position = needsPage ? { ...progress, token } : this.#finishWalk(progress, response);
-    const knownRows = pass.compareRows(page?.rows ?? [], this.#log.responseCount);
+    const knownRows = pass.compareRows(page?.rows ?? [], this.#log.responseCount, position.walk === "second");
     const firstIndex = Math.min(
       ...[this.listFoundRows(), pass.heldRows].map(([row]) => row?.responseIndex ?? Infinity),
     );

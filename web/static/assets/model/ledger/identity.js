@@ -13,8 +13,13 @@ export const FLAG_SEEN_IN_PASS = 8;
 export const FLAG_SEEN_IN_WALK = 16;
 /** The source has withheld the fields that identify a message. It describes a row that is compared, not a stored one. */
 const FLAG_LACKS_HEADER = 32;
+/** The source has had another row with this id, so the entry matches only a row with the same content. */
+export const FLAG_SHARES_ID = 64;
+/** The source has withheld the content, so the entry does not match the row once that is served. */
+export const FLAG_WITHHELD = 128;
 /** The other flags describe the present page load. */
-export const STORED_FLAGS = FLAG_HAS_MESSAGE_ID | FLAG_MOVED_AWAY | FLAG_FIRST_SHOWN_MARKED;
+export const STORED_FLAGS =
+  FLAG_HAS_MESSAGE_ID | FLAG_MOVED_AWAY | FLAG_FIRST_SHOWN_MARKED | FLAG_SHARES_ID | FLAG_WITHHELD;
 
 /** These identify a message. They are few, since releases differ in how they decode others. */
 const HEADER_FIELDS = ["message_id", "time"];
@@ -54,11 +59,16 @@ export function buildEntry(salt, { id, fields }, isLegacy = false) {
   const [headerMailbox, contentMailbox] = isLegacy ? [mailbox, []] : [[], mailbox];
   const header = [...headerMailbox, ...listValues(fields.message_id ? HEADER_FIELDS : FALLBACK_HEADER_FIELDS)];
   const names = uidValidity || fields.message_id ? MESSAGE_CONTENT_FIELDS : Object.keys(fields).sort();
-  const lacksHeader = !fields.message_id && [fields.unsearched_fields].flat().includes("subject");
+  const withheldNames = [fields.unsearched_fields ?? []].flat();
+  const headerFlag = fields.message_id
+    ? FLAG_HAS_MESSAGE_ID
+    : withheldNames.includes("subject")
+      ? FLAG_LACKS_HEADER
+      : 0;
   return Uint32Array.of(
     first,
     second,
-    (third << FLAG_BIT_COUNT) | (fields.message_id ? FLAG_HAS_MESSAGE_ID : 0) | (lacksHeader ? FLAG_LACKS_HEADER : 0),
+    (third << FLAG_BIT_COUNT) | headerFlag | (withheldNames.length > 0 ? FLAG_WITHHELD : 0),
     uidValidity,
     hashValues(seed, header),
     hashValues(seed, [names, listValues(names), ...contentMailbox]),
@@ -77,7 +87,9 @@ export function isSameRow(left, right, isRescoped) {
   const haveValidity = leftValidity !== 0 && rightValidity !== 0;
   const isSameHeader = left[HEADER_WORD] === right[HEADER_WORD];
   if (haveValidity && leftValidity !== rightValidity) return false;
-  if (isRescoped) return isSameHeader && (rightValidity !== 0 || left[CONTENT_WORD] === right[CONTENT_WORD]);
+  if (left[FLAGS_WORD] & ~right[FLAGS_WORD] & FLAG_WITHHELD) return false;
+  if (isRescoped || (left[FLAGS_WORD] | right[FLAGS_WORD]) & FLAG_SHARES_ID)
+    return isSameHeader && (rightValidity !== 0 || left[CONTENT_WORD] === right[CONTENT_WORD]);
   if (leftValidity === 0 && rightValidity === 0) return true;
   // A server can withhold a header for a while, and a folder that is restored from a backup reuses its UIDs.
   return (haveValidity && (right[FLAGS_WORD] & FLAG_LACKS_HEADER) !== 0) || isSameHeader;

@@ -10,7 +10,15 @@ import {
   MAX_SOURCE_COUNT,
   UID_VALIDITY_WORD,
 } from "./entry-table.js";
-import { buildEntry, FLAG_MOVED_AWAY, FLAG_SEEN_IN_PASS, isSameRow, STORED_FLAGS } from "./identity.js";
+import {
+  buildEntry,
+  FLAG_MOVED_AWAY,
+  FLAG_SEEN_IN_PASS,
+  FLAG_SHARES_ID,
+  FLAG_WITHHELD,
+  isSameRow,
+  STORED_FLAGS,
+} from "./identity.js";
 
 /**
  * @typedef {{source: string, entry: Uint32Array, legacyEntries?: Uint32Array[]}} Identity legacyEntries describe the
@@ -39,6 +47,24 @@ export function formatLegacyScope(salt, hash) {
 /** @param {Identity} identity */
 function listEntries({ entry, legacyEntries = [] }) {
   return [entry, ...legacyEntries];
+}
+
+/**
+ * Makes identity differ from every other row with its id.
+ * @param {Identity} identity
+ */
+export function markSharedId(identity) {
+  for (const entry of listEntries(identity)) entry[FLAGS_WORD] |= FLAG_SHARES_ID;
+}
+
+/**
+ * @param {Uint32Array} stored
+ * @param {Uint32Array} served An entry with the source and the id of stored.
+ */
+function isWithheldVersion(stored, served) {
+  const wasWithheld = (stored[FLAGS_WORD] & ~served[FLAGS_WORD] & FLAG_WITHHELD) !== 0;
+  const isSameMail = [UID_VALIDITY_WORD, HEADER_WORD].every((index) => stored[index] === served[index]);
+  return wasWithheld && (isSameMail || (stored[UID_VALIDITY_WORD] === 0 && served[UID_VALIDITY_WORD] === 0));
 }
 
 /** @param {Identity} identity */
@@ -183,6 +209,27 @@ export class Ledger {
     return isMail(identity) || this.#findEntries(identity).some(isEqual);
   }
 
+  /**
+   * Marks one unseen row with the id of identity as seen in the pass, and reports whether there is one.
+   * @param {Identity} identity A row that may be the edit of a known one.
+   */
+  pairEdit(identity) {
+    const edited = this.#listEntriesOfId(identity).find(
+      (stored) => !(stored[FLAGS_WORD] & FLAG_SEEN_IN_PASS) && stored[UID_VALIDITY_WORD] === 0,
+    );
+    if (edited) edited[FLAGS_WORD] |= FLAG_SEEN_IN_PASS;
+    return edited !== undefined;
+  }
+
+  /**
+   * Marks the entries that a row had while its content was withheld as seen in the pass.
+   * @param {Identity} identity
+   */
+  markWithheldVersions(identity) {
+    for (const stored of this.#listEntriesOfId(identity))
+      if (isWithheldVersion(stored, identity.entry)) stored[FLAGS_WORD] |= FLAG_SEEN_IN_PASS;
+  }
+
   /** @param {number} flags */
   clearFlags(flags) {
     this.#table.clearFlags(flags);
@@ -246,8 +293,9 @@ export class Ledger {
   countUnseenRows() {
     /** @type {Map<string, number>} */
     const counts = new Map();
-    for (const { source } of this.#iterateEntries((index) => this.#isUnseen(index))) {
-      counts.set(source, (counts.get(source) ?? 0) + 1);
+    for (const unseen of this.#iterateEntries((index) => this.#isUnseen(index))) {
+      if (this.#listEntriesOfId(unseen).some((other) => isWithheldVersion(unseen.entry, other))) continue;
+      counts.set(unseen.source, (counts.get(unseen.source) ?? 0) + 1);
     }
     return counts;
   }
@@ -275,6 +323,12 @@ export class Ledger {
     return listEntries(identity).flatMap((entry) =>
       this.#table.findEntries(index, entry).filter((stored) => isSameRow(stored, entry, isRescoped)),
     );
+  }
+
+  /** @param {Identity} identity */
+  #listEntriesOfId(identity) {
+    const { index } = this.#getSource(identity.source);
+    return listEntries(identity).flatMap((entry) => this.#table.findEntries(index, entry));
   }
 
   /** @param {string} name */

@@ -26,6 +26,8 @@ type job struct {
 	api.SearchRequest
 	serverURL, directory string
 	isCatchUp            bool
+	// reviewPath, if set, replaces the query by the rows of a review file.
+	reviewPath string
 }
 
 func newJob(t *testing.T, f *federation, request api.SearchRequest) *job {
@@ -75,14 +77,19 @@ func formatReference(row api.Row) string { return row.Source + "/" + row.ID }
 
 // runCommand returns the standard output, or the standard error of a failure.
 func (j *job) runCommand(arguments ...string) (stdout []byte, failure string) {
-	arguments = append(arguments, "--server", j.serverURL, "--retries", "0", "--order", string(j.Order))
+	arguments = append(arguments, "--server", j.serverURL, "--retries", "0")
 	if j.Sources != nil {
 		arguments = append(arguments, "--sources", strings.Join(j.Sources, ","))
 	}
 	if j.AllowIncomplete {
 		arguments = append(arguments, "--allow-incomplete")
 	}
-	command := exec.CommandContext(j.Context(), binaryPath, append(arguments, "--", j.Query)...)
+	if j.reviewPath != "" {
+		arguments = append(arguments, "--review", j.reviewPath, "--tag", "responsive")
+	} else {
+		arguments = append(arguments, "--order", string(j.Order), "--", j.Query)
+	}
+	command := exec.CommandContext(j.Context(), binaryPath, arguments...)
 	var stderr strings.Builder
 	command.Dir, command.Stderr, command.Env = j.directory, &stderr, append(os.Environ(), "HOME="+j.directory, "GOMAXPROCS=2")
 	stdout, err := command.Output()
@@ -91,6 +98,16 @@ func (j *job) runCommand(arguments ...string) (stdout []byte, failure string) {
 		return nil, stderr.String()
 	}
 	return stdout, ""
+}
+
+// tagEveryRow writes a review of the pages of the search, which the next runs export.
+func (j *job) tagEveryRow() {
+	var review bytes.Buffer
+	for _, row := range readIteratedPages(j).Rows {
+		require.NoError(j, json.NewEncoder(&review).Encode(map[string]any{"source": row.Source, "id": row.ID, "fields": row.Fields, "tags": []string{"responsive"}}))
+	}
+	j.reviewPath = filepath.Join(j.TempDir(), "review.jsonl")
+	require.NoError(j, os.WriteFile(j.reviewPath, review.Bytes(), 0o600))
 }
 
 func readCommandPages(j *job) (result output) {

@@ -3,6 +3,7 @@ package outputs
 import (
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -101,10 +102,10 @@ func checkRecovery(t *testing.T, expected, actual output) {
 	assert.Equal(t, expected.listOmissions(t), actual.listOmissions(t), "the omissions after the fault")
 }
 
-// omissionStep is the first run or the catch-up of one kind of output.
+// omissionStep is the first run or the catch-up of one kind of output, or its run for the rows of a review.
 type omissionStep struct {
 	outputKind
-	isCatchUp bool
+	isCatchUp, isReview bool
 }
 
 func listOmissionSteps() (steps []omissionStep) {
@@ -112,10 +113,13 @@ func listOmissionSteps() (steps []omissionStep) {
 		if strings.Contains(kind.name, "csv") && !*triesEveryFault { // Only its encoder differs from the export to JSON Lines.
 			continue
 		}
-		steps = append(steps, omissionStep{kind, false})
+		steps = append(steps, omissionStep{outputKind: kind})
+		if kind.name == "production" {
+			steps = append(steps, omissionStep{outputKind: outputKind{name: "tagged production", read: kind.read}, isReview: true})
+		}
 		if kind.canCatchUp {
 			kind.name += " catch-up"
-			steps = append(steps, omissionStep{kind, true})
+			steps = append(steps, omissionStep{outputKind: kind, isCatchUp: true})
 		}
 	}
 	return steps
@@ -129,7 +133,9 @@ func (s omissionStep) prepareJob(t *testing.T) (*federation, *job) {
 		require.Empty(t, s.read(prepared).Failure)
 	}
 	f.addArrivals()
-	prepared.isCatchUp = s.isCatchUp
+	if prepared.isCatchUp = s.isCatchUp; s.isReview {
+		prepared.tagEveryRow()
+	}
 	return f, prepared
 }
 
@@ -140,13 +146,15 @@ type faultCase struct {
 }
 
 // listFaultCases returns a fault for the first and the last request of one resource in each group. The resources of a group differ only in numbers.
-func listFaultCases(random *rand.Rand, requestCountByResource map[string]int, isAtSource bool) (cases []faultCase) {
+// Each group has its own random sequence, so a request count that depends on timing changes no fault of another group.
+func listFaultCases(stepName string, requestCountByResource map[string]int, isAtSource bool) (cases []faultCase) {
 	resourcesByGroup := map[string][]string{}
 	for _, resource := range slices.Sorted(maps.Keys(requestCountByResource)) {
 		group := numberPattern.ReplaceAllString(resource, "0")
 		resourcesByGroup[group] = append(resourcesByGroup[group], resource)
 	}
 	for _, group := range slices.Sorted(maps.Keys(resourcesByGroup)) {
+		random := rand.New(rand.NewPCG(*seed, uint64(crc32.ChecksumIEEE([]byte(stepName+group)))))
 		resource := resourcesByGroup[group][random.IntN(len(resourcesByGroup[group]))]
 		kinds := []faultKind{faultForbidden, faultServerError, faultAborted, faultTruncated, faultForeignPage}
 		if strings.HasPrefix(resource, "/files/") { // An attachment has no declared length or format, so any whole reply is a valid one.
@@ -189,7 +197,7 @@ func (s omissionStep) checkFault(t *testing.T, expected output, test faultCase) 
 
 func TestOutputHasEachItemOrSaysThatItLacksIt(t *testing.T) {
 	t.Parallel()
-	for index, step := range listOmissionSteps() {
+	for _, step := range listOmissionSteps() {
 		t.Run(step.name, func(t *testing.T) {
 			t.Parallel()
 			f, healthy := step.prepareJob(t)
@@ -200,8 +208,7 @@ func TestOutputHasEachItemOrSaysThatItLacksIt(t *testing.T) {
 			require.NotEmpty(t, expected.listContents(t))
 			sourceRequestCounts, _ := f.sourceFaults.setFault(fault{})
 			nodeRequestCounts, _ := f.nodeFaults.setFault(fault{})
-			random := rand.New(rand.NewPCG(*seed, uint64(index)))
-			for _, test := range slices.Concat(listFaultCases(random, sourceRequestCounts, true), listFaultCases(random, nodeRequestCounts, false)) {
+			for _, test := range slices.Concat(listFaultCases(step.name, sourceRequestCounts, true), listFaultCases(step.name, nodeRequestCounts, false)) {
 				t.Run(strings.ReplaceAll(fmt.Sprint(test.fault), "/", "."), func(t *testing.T) {
 					t.Parallel()
 					step.checkFault(t, expected, test)

@@ -127,6 +127,16 @@ func IsRefusedContainer(id string, fields Fields) bool {
 	return isFolder || isDirectory || id == unreadIndexesID || strings.HasSuffix(id, unservedPartitionID)
 }
 
+// ListRefusedPartitionIDs returns the ids of the rows that would stand for the partition of the row with id, which ends at one of its colons.
+func ListRefusedPartitionIDs(id string) (ids []string) {
+	for index, character := range id {
+		if character == ':' {
+			ids = append(ids, id[:index+1]+unservedPartitionID)
+		}
+	}
+	return ids
+}
+
 // getMailbox returns the JSON text of the login, which is the first value of the custodian.
 func getMailbox(fields Fields) []byte {
 	values, isArray := bytes.CutPrefix(fields.GetValue(custodianField), []byte("["))

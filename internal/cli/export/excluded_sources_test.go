@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -30,7 +31,7 @@ func TestRerunWithdrawsAnExcludedSourceAsAReason(t *testing.T) {
 		for _, otherReasons := range [][]string{{}, {"sources left out as dropped: logs"}} {
 			f := newFixtureOfFormat(t, fileName, 2)
 			stored := f.runExport()
-			stored.IncompleteReasons, stored.Complete = append(otherReasons, "sources left out as excluded: chat"), false
+			stored.IncompleteReasons, stored.Complete = slices.Concat(otherReasons, []string{"sources left out as excluded: chat"}), false
 			encoded, err := json.Marshal(stored)
 			require.NoError(t, err)
 			f.writeFile(GetManifestPath(f.OutputPath), encoded)

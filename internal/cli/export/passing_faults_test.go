@@ -165,3 +165,48 @@ func TestRerunOfAProductionRemovesTheUnlistedDocumentsOfAnInterruptedRun(t *test
 		assert.FileExists(t, getPath(name))
 	}
 }
+
+func TestRerunOfAReviewAppendsTheServedVersionOfAWithheldRow(t *testing.T) {
+	for _, fileName := range allFormats {
+		f := newFixtureOfFormat(t, fileName, 2)
+		f.handler.SourceList[1].HasContent = false
+		f.selectRows(`{"source":"mail","id":"0","tags":["hot"]}{"source":"mail","id":"1","tags":["hot"]}`, "hot")
+		f.handler.Rows[0].Fields = []byte(`{"title":"fee","unsearched_fields":["comments"]}`)
+		for range 2 {
+			assert.Equal(t, []string{"rows whose content the source withheld: 1"}, f.runExport().IncompleteReasons, fileName)
+		}
+		f.handler.Rows[0].Fields = []byte(`{"title":"fee","comments":["kickback"]}`)
+		manifest, files := f.runExport(), f.readFiles()
+		assert.Empty(t, manifest.IncompleteReasons, fileName)
+		assert.EqualValues(t, 3, manifest.RowCount, fileName)
+		f.runExport()
+		assert.Equal(t, files, f.readFiles(), fileName)
+	}
+}
+
+// A query by id does not match the row that stands for a refused partition.
+func TestReviewDoesNotTakeARefusedPartitionForADeletion(t *testing.T) {
+	f := newFixture(t, "rows.jsonl", 1)
+	f.handler.SourceList[1].HasContent, f.handler.Rows[0].ID = false, "legal:7"
+	f.selectRows(`{"source":"mail","id":"legal:7","tags":["hot"]}`, "hot")
+	refused := api.Row{Source: "mail", ID: "legal:unsearchable", Fields: []byte(`{"unsearchable_parts":["project: access denied"]}`)}
+	f.handler.Intercept(apitest.Reply(api.ExportLine{End: true}), apitest.Reply(api.ExportLine{Row: &refused}, api.ExportLine{End: true}))
+	f.requireFailure(ErrContainerRefused.Error())
+	assert.Equal(t, `id:("legal:unsearchable")`, f.getLastRequest().Query)
+	assert.True(t, f.runExport().Complete)
+}
+
+func TestReviewDoesNotTakeUnreadAttachmentsForChangedOnes(t *testing.T) {
+	listed := api.ExportLine{Row: &api.Row{Source: "mail", ID: "0", Fields: []byte(`{"title":"fee"}`)}}
+	withheld := api.ExportLine{Row: &api.Row{Source: "mail", ID: "0", Fields: []byte(`{"title":"fee","unsearched_fields":["attachments"]}`)}}
+	for _, secondLookup := range [][]any{{newSourceProblem(api.SourceUnreachable)}, {withheld, api.ExportLine{End: true}}} {
+		f := newFixture(t, "rows.jsonl", 1)
+		f.handler.SourceList = []api.SourceInfo{{Name: "mail", Fields: ticketFields}}
+		f.handler.Rows[0].Fields, f.Request.AllowIncomplete = []byte(`{"title":"fee","attachments":["a"]}`), true
+		f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":{"title":"fee","attachments":["a"]}}`, "hot")
+		f.handler.Intercept(apitest.Reply(listed, api.ExportLine{End: true}), apitest.Reply(secondLookup...))
+		assert.False(t, f.runExport().Complete)
+		assert.NotContains(t, string(f.readFiles()[GetManifestPath(f.OutputPath)]), "review it again")
+		assert.True(t, f.runExport().Complete)
+	}
+}

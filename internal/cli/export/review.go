@@ -53,10 +53,10 @@ type MissingRow struct {
 	Reason string `json:"reason"`
 }
 
-// hasFailedLookups reports whether a row of a Selection is missing only because of a fault of its source. A rerun then looks up
-// the missing rows in a pass, which appends like a catch-up.
+// hasFailedLookups reports whether a row of a Selection is missing or withheld only because of a fault of its source. A rerun then looks up
+// such rows in a pass, which appends like a catch-up.
 func (m *Manifest) hasFailedLookups() bool {
-	return slices.ContainsFunc(m.MissingRows, func(row MissingRow) bool {
+	return m.Review != (Review{}) && m.UnsearchedRowCount > 0 || slices.ContainsFunc(m.MissingRows, func(row MissingRow) bool {
 		return strings.HasPrefix(row.Reason, sourceFailedPrefix) || strings.HasSuffix(row.Reason, ErrContainerRefused.Error())
 	})
 }
@@ -127,7 +127,7 @@ func (e *exporter) copySelectedRows(ctx context.Context) error {
 	return c.writeBatch(&client.Batch{Summary: summary})
 }
 
-// takeBaseRows excludes the rows of the output from a pass, which neither looks them up nor lists them as missing.
+// takeBaseRows excludes the rows of the output from a pass, which neither looks them up nor lists them as missing. A withheld row stays pending.
 func (c *selectionCopier) takeBaseRows() error {
 	if c.base == nil {
 		return nil
@@ -136,8 +136,10 @@ func (c *selectionCopier) takeBaseRows() error {
 		if err != nil {
 			return err
 		}
-		c.takePending(row.RecordReference)
-		c.ledger.Observe(row.identify(c.ledger))
+		if !c.withheld[row.RecordReference] {
+			c.takePending(row.RecordReference)
+			c.ledger.Observe(row.identify(c.ledger))
+		}
 	}
 	return nil
 }
@@ -261,7 +263,12 @@ func (c *selectionCopier) lookUp(ctx context.Context, sourceName, queryText stri
 	if needsRecords || err == nil && c.sourceInfoByName[sourceName].HasContent {
 		err = c.copyRecords(ctx, c.listPending(sourceName, ids))
 	} else if err == nil {
-		err = c.copyMatchesWithAttachments(ctx, sourceName, ids)
+		if err = c.copyMatchesWithAttachments(ctx, sourceName, ids); err == nil {
+			err = c.checkPartitions(ctx, sourceName, ids)
+		}
+	}
+	if err != nil {
+		c.forgetChanges(c.listPending(sourceName, ids))
 	}
 	switch {
 	case err == nil:
@@ -274,6 +281,15 @@ func (c *selectionCopier) lookUp(ctx context.Context, sourceName, queryText stri
 		return err
 	}
 	return nil
+}
+
+// forgetChanges follows a failed lookup, whose later steps could have found the reviewed version of the rows of references.
+func (c *selectionCopier) forgetChanges(references []api.RecordReference) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, reference := range references {
+		delete(c.changedFieldByRow, reference)
+	}
 }
 
 func hasProblemCode(err error, code api.ErrorCode) bool {
@@ -315,6 +331,26 @@ func (c *selectionCopier) copyMatchesWithAttachments(ctx context.Context, source
 	c.mutex.Unlock()
 	for _, group := range groupIDs(changedIDs) {
 		if err := c.copyMatches(ctx, api.SearchRequest{Query: formatIDQuery(group) + anyAttachments, Sources: []string{sourceName}}, group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPartitions returns ErrContainerRefused if the source refuses the partition of a row that was not found.
+func (c *selectionCopier) checkPartitions(ctx context.Context, sourceName string, ids []string) error {
+	var partitionIDs []string
+	pending := c.listPending(sourceName, ids)
+	c.mutex.Lock()
+	for _, reference := range pending {
+		if c.changedFieldByRow[reference] == "" {
+			partitionIDs = append(partitionIDs, ledger.ListRefusedPartitionIDs(reference.ID)...)
+		}
+	}
+	c.mutex.Unlock()
+	for _, group := range groupIDs(uniteNames(partitionIDs, nil)) {
+		// A source without partitions may refuse such an id. The rows are listed as missing in that case too.
+		if err := c.copyMatches(ctx, api.SearchRequest{Query: formatIDQuery(group), Sources: []string{sourceName}}, ids); errors.Is(err, ErrContainerRefused) {
 			return err
 		}
 	}

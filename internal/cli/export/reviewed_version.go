@@ -114,12 +114,10 @@ func formatChangedFieldReason(name string) string {
 	return fmt.Sprintf("the row with this id has another %.100s than the one that was reviewed; review it again", name)
 }
 
-// listEmptyFields returns the declared fields that have no value in a row, although its source has served and read them.
+// listEmptyFields returns the declared fields that have no value in a row, although its source has read them.
 func listEmptyFields(valueByName map[string]any, declared map[string]api.FieldInfo) []string {
-	withheldNames, _ := valueByName[query.UnsearchedFieldsMember].([]any)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(declared)), func(name string) bool {
-		return len(appendLeaves(nil, valueByName[name])) > 0 || slices.Contains(withheldNames, any(name)) ||
-			slices.Contains(queryDependentFields, name) || name == email.FieldAttachments
+		return len(appendLeaves(nil, valueByName[name])) > 0 || slices.Contains(queryDependentFields, name) || name == email.FieldAttachments
 	})
 }
 
@@ -131,7 +129,8 @@ func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.Fiel
 	}
 	present, withFloats := decodeLiteralFields(row.Fields), decodeFields(row.Fields)
 	emptyHash := hashValue(row.ID, nil)
-	reviewed, names := maps.Clone(h), slices.Sorted(maps.Keys(present))
+	reviewed := maps.Clone(h)
+	var names []string
 	switch key, _ := present["key"].(string); {
 	case row.GetUIDValidity() != 0: // A mail never changes, and these fields are those of messageIdentity.
 		if reviewed[client.MessageIDField] == "" && reviewed["time"] != "" {
@@ -145,24 +144,7 @@ func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.Fiel
 			reviewed["time"] = reviewed[uploadTimeField]
 		}
 	default:
-		// The cut depends on the query, but only the attachments that a query reads decide whether a row needs one.
-		isPresentCut, isReviewedCut := present[truncatedField] == true, reviewed[truncatedField] == hashValue(row.ID, true)
-		isCut := isPresentCut && (isReviewedCut || present[email.FieldAttachmentText] != nil) || isReviewedCut && reviewed[email.FieldAttachmentText] != ""
-		names = slices.DeleteFunc(names, func(name string) bool {
-			byteCount := len(appendLeaves(nil, present[name]))
-			return byteCount == 0 || isCut && byteCount > maxUncutValueBytes || slices.Contains(queryDependentFields, name)
-		})
-		for _, name := range names { // A row omits a text that it does not have yet, such as the first comment of a ticket.
-			if reviewed[name] == "" && !isCut && declared[name].Type == textType {
-				reviewed[name] = emptyHash
-			}
-		}
-		if !isPresentCut {
-			names = append(names, listEmptyFields(present, declared)...)
-		}
-		if present[email.FieldAttachments] == nil && !isCut { // The caller then repeats the lookup with the attachments.
-			names = append(names, email.FieldAttachments)
-		}
+		names = reviewed.listComparedFields(row.ID, present, declared)
 	}
 	for _, name := range names {
 		if hash := reviewed[name]; hash != "" && hash != hashValue(row.ID, present[name]) && hash != hashValue(row.ID, withFloats[name]) {
@@ -170,4 +152,31 @@ func (h fieldHashes) findChangedField(row *api.Row, declared map[string]api.Fiel
 		}
 	}
 	return ""
+}
+
+// listComparedFields is the part of findChangedField for a record such as a ticket. It adds to h the hash of each text that the
+// reviewed row had no value for.
+func (h fieldHashes) listComparedFields(id string, present map[string]any, declared map[string]api.FieldInfo) []string {
+	names := slices.Sorted(maps.Keys(present))
+	// The cut depends on the query, but only the attachments that a query reads decide whether a row needs one.
+	isPresentCut, isReviewedCut := present[truncatedField] == true, h[truncatedField] == hashValue(id, true)
+	isCut := isPresentCut && (isReviewedCut || present[email.FieldAttachmentText] != nil) || isReviewedCut && h[email.FieldAttachmentText] != ""
+	names = slices.DeleteFunc(names, func(name string) bool {
+		byteCount := len(appendLeaves(nil, present[name]))
+		return byteCount == 0 || isCut && byteCount > maxUncutValueBytes || slices.Contains(queryDependentFields, name)
+	})
+	for _, name := range names { // A row omits a text that it does not have yet, such as the first comment of a ticket.
+		if h[name] == "" && !isCut && declared[name].Type == textType {
+			h[name] = hashValue(id, nil)
+		}
+	}
+	if !isPresentCut {
+		names = append(names, listEmptyFields(present, declared)...)
+	}
+	if present[email.FieldAttachments] == nil && !isCut { // The caller then repeats the lookup with the attachments.
+		names = append(names, email.FieldAttachments)
+	}
+	// A withheld row makes the export incomplete, and a rerun compares its served version.
+	withheldNames, _ := present[query.UnsearchedFieldsMember].([]any)
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(withheldNames, any(name)) })
 }

@@ -64,15 +64,19 @@ func (r *refusal) mayBeAboutObject() bool {
 }
 
 // isSubstitute reports whether a download with status 200 is something else than listed, such as a proxy's error. A walk of
-// source.RuleRevisionFormat6 recognizes only a web page and an empty body.
-func isSubstitute(received *download, listed *object, revision source.RuleRevision) bool {
-	hasVersion := received.header.Get("ETag") != "" || received.header.Get("Last-Modified") != ""
-	isPage := strings.HasPrefix(strings.ToLower(received.MediaType), "text/html")
+// source.RuleRevisionFormat6 recognizes only a web page and an empty body. byteCount is -1 if it is unknown.
+func isSubstitute(header http.Header, byteCount int64, listed *object, revision source.RuleRevision) bool {
+	hasVersion := header.Get("ETag") != "" || header.Get("Last-Modified") != ""
+	mediaType := strings.ToLower(header.Get("Content-Type"))
+	isPage := strings.HasPrefix(mediaType, "text/html")
 	// A store that decompresses an object does not know its length in advance.
-	mediaType := strings.ToLower(received.MediaType)
-	mayBeError := received.header.Get("Content-Length") != "" || strings.Contains(mediaType, "xml") || strings.Contains(mediaType, "json")
-	return listed.Origin != nil && !hasVersion && int64(len(received.Content)) != listed.Size &&
-		(revision != source.RuleRevisionFormat6 && mayBeError || isPage || len(received.Content) == 0)
+	mayBeError := header.Get("Content-Length") != "" || strings.Contains(mediaType, "xml") || strings.Contains(mediaType, "json")
+	return listed.Origin != nil && !hasVersion && byteCount != listed.Size &&
+		(revision != source.RuleRevisionFormat6 && mayBeError || isPage || byteCount == 0)
+}
+
+func newSubstituteError() *source.Error {
+	return source.Errorf(api.SourceInvalidResponse, "the reply to a download has status 200, but is not the listed object")
 }
 
 // isAuthorized reports whether the store has checked the credentials before it refused.
@@ -209,10 +213,9 @@ func (d *downloader) downloadObject(ctx context.Context, listed *object) (*downl
 		return received, nil, nil
 	case err == nil && isUnframed && int64(len(received.Content)) < listed.Size:
 		err = httpsource.ClassifyReadError(io.ErrUnexpectedEOF)
-	case err == nil && isSubstitute(received, listed, d.limits.RuleRevision):
+	case err == nil && isSubstitute(received.header, int64(len(received.Content)), listed, d.limits.RuleRevision):
 		received.Memory.Release()
-		failure := source.Errorf(api.SourceInvalidResponse, "the reply to a download has status 200, but is not the listed object")
-		return nil, &refusal{status: http.StatusForbidden, failure: failure}, nil
+		return nil, &refusal{status: http.StatusForbidden, failure: newSubstituteError()}, nil
 	case err == nil:
 		return received, nil, nil
 	}

@@ -63,6 +63,29 @@ func TestObjectThatAProxyBlocksIsWithheld(t *testing.T) {
 	})
 }
 
+func TestPageOfAProxyIsNotTheOriginalOfAnObject(t *testing.T) {
+	t.Parallel()
+	bucket := startBucket(t, map[string][]byte{"page": []byte("zebra"), "empty": []byte("zebra"), "unversioned": []byte("zebra")})
+	bodyByKey := map[string]string{"page": "<html><body>Sign in</body></html>", "empty": "", "unversioned": "zebra"}
+	intercept(bucket, func(writer http.ResponseWriter, request *http.Request) bool {
+		body, isReplaced := bodyByKey[strings.TrimPrefix(request.URL.Path, "/records/")]
+		if isReplaced {
+			_, _ = io.WriteString(writer, body)
+		}
+		return isReplaced
+	})
+	reader, _ := source.As[source.RecordReader](newSubject(t, bucket, "").OpenConnector(t))
+	for key := range bodyByKey {
+		content, err := reader.OpenContent(t.Context(), key)
+		if key == "unversioned" {
+			require.NoError(t, err)
+			require.NoError(t, content.Body.Close())
+		} else {
+			require.ErrorContains(t, err, "is not the listed object", key)
+		}
+	}
+}
+
 func TestErrorWithStatus200IsNotSearchedAsTheObject(t *testing.T) {
 	t.Parallel()
 	const xmlError = "<Error><Code>InternalError</Code></Error>"

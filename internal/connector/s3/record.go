@@ -11,13 +11,17 @@ import (
 const maxKeyBytes = 1024
 
 func (c *connector) OpenContent(ctx context.Context, id string) (*source.Content, error) {
-	if _, err := c.FindRecord(ctx, id); err != nil {
+	listed, err := c.FindRecord(ctx, id)
+	if err != nil {
 		return nil, err
 	}
-	response, refused, err := c.sendGet(ctx, id, nil) //nolint:bodyclose // The caller closes it.
+	response, refused, err := c.sendGet(ctx, id, nil)
 	switch {
 	case err != nil:
 		return nil, err
+	case refused == nil && isSubstitute(response.Header, response.ContentLength, listed, source.RuleRevisionCurrent):
+		_ = response.Body.Close() // The body is not the original.
+		return nil, newSubstituteError()
 	case refused == nil:
 		return &source.Content{
 			Body: response.Body, FileName: path.Base(id), MediaType: response.Header.Get("Content-Type"), ByteCount: response.ContentLength,

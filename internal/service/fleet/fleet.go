@@ -198,6 +198,10 @@ func (v *view) setRanking(key string, addresses []string) {
 	v.reservesByKey[key] = reserves
 }
 
+func (v *view) listsSelf() bool {
+	return slices.ContainsFunc(v.addresses, func(address string) bool { return v.peerByAddress[address].IsSelf() })
+}
+
 func (v *view) listPeers(addresses []string) []*link.Peer {
 	peers := make([]*link.Peer, min(len(addresses), maxCandidateCount))
 	for index := range peers {

@@ -1,9 +1,6 @@
 package fleet
 
 import (
-	"context"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,42 +29,6 @@ func TestSuccessorClosesItsPoolBeforeARestartedOwnerOpensOne(t *testing.T) {
 			require.NoError(t, owner.fetchSmallPage())
 			synctest.Wait()
 			assert.False(t, successor.connector.isWarm.Load(), "two nodes keep a pool of max_concurrency connections")
-		})
-	})
-}
-
-// Nodes 0 and 1 are new. Their lists of peers have only nodes 2 and 3, which have exited.
-func TestNewNodesWithStaleListsOfPeersShareOneLimit(t *testing.T) {
-	knownbug.Run(t, "requests above max_concurrency", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const slotCount = 4
-			f := startVirtualFleet(t, 4, fourSlots, testTimeout)
-			newNodes := f.nodes[:2]
-			var activeCount, excessCount atomic.Int64
-			for _, n := range newNodes {
-				n.settings.Peers.Addresses = f.addresses[2:]
-				n.Configure(n.settings)
-				require.NoError(t, n.fetchSmallPage())
-				n.setHook(func(context.Context, int) error {
-					defer activeCount.Add(-1)
-					if activeCount.Add(1) > slotCount {
-						excessCount.Add(1)
-					}
-					time.Sleep(time.Second)
-					return nil
-				})
-			}
-			f.killNode(2)
-			f.killNode(3)
-			time.Sleep(lookupInterval)
-			var reads sync.WaitGroup
-			for _, n := range newNodes {
-				for range slotCount {
-					reads.Go(func() { assert.NoError(t, n.fetchSmallPage()) })
-				}
-			}
-			reads.Wait()
-			assert.Zero(t, excessCount.Load(), "requests above max_concurrency")
 		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // Node 0 has joined as the source's first candidate, and the other nodes add it to their peers one after another.
@@ -71,4 +72,38 @@ func assertLimitDuringJoin(t *testing.T, slotCount int, updateOrder []int) {
 	readers.Wait()
 	assert.Zero(t, excessCount.Load(), "requests above max_concurrency")
 	assert.Positive(t, fullCount.Load(), "requests in the last slot after the lists agree")
+}
+
+// Nodes 0 and 1 are new. Their lists of peers have only nodes 2 and 3, which have exited.
+func TestNewNodesWithStaleListsOfPeersShareOneLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount = 4
+		f := startVirtualFleet(t, 4, fourSlots, testTimeout)
+		newNodes := f.nodes[:2]
+		var activeCount, excessCount atomic.Int64
+		for _, n := range newNodes {
+			n.settings.Peers.Addresses = f.addresses[2:]
+			n.Configure(n.settings)
+			require.NoError(t, n.fetchSmallPage())
+			n.setHook(func(context.Context, int) error {
+				defer activeCount.Add(-1)
+				if activeCount.Add(1) > slotCount {
+					excessCount.Add(1)
+				}
+				time.Sleep(time.Second)
+				return nil
+			})
+		}
+		f.killNode(2)
+		f.killNode(3)
+		time.Sleep(lookupInterval)
+		var reads sync.WaitGroup
+		for _, n := range newNodes {
+			for range slotCount {
+				reads.Go(func() { assert.NoError(t, n.fetchSmallPage()) })
+			}
+		}
+		reads.Wait()
+		assert.Zero(t, excessCount.Load(), "requests above max_concurrency")
+	})
 }

@@ -41,6 +41,8 @@ type limitShare struct {
 	shortageStartTime time.Time
 	// holdEndTimeByAddress has the nodes that ask for this one's vote as voters. While lists of peers differ, voteByPeer can lack them.
 	holdEndTimeByAddress map[string]time.Time
+	// holderDrainDuration is the last positive DrainDuration of their requests.
+	holderDrainDuration time.Duration
 }
 
 func newLimitShare(s *Source) *limitShare {
@@ -114,6 +116,7 @@ func (l *limitShare) serveVote(asked voteRequest, linkClosure <-chan struct{}) v
 	}
 	if asked.Address != "" && asked.HoldDuration > 0 {
 		l.holdEndTimeByAddress[asked.Address] = time.Now().Add(asked.HoldDuration)
+		l.holderDrainDuration = cmp.Or(asked.DrainDuration, l.holderDrainDuration)
 	}
 	defer l.updateShare()
 	reply := voteReply{IsGranted: l.ownVote.apply(asked, linkClosure, l.needsOwnVote, time.Now()), UsedSlotCount: l.activeCount}
@@ -230,12 +233,29 @@ func (l *limitShare) requestVote(voter *link.Peer, vote *remoteVote) {
 		defer l.mutex.Unlock()
 		if vote.pendingSequence == sequence {
 			*vote = remoteVote{status: status, endTime: endTime, usedSlotCount: reply.UsedSlotCount, isNew: reply.IsNew, isRequested: true}
+			if status == voteAbsent {
+				l.startDrain(voter.GetAddress())
+			}
 			l.updateShare()
 		}
 		if status == voteDenied {
 			time.AfterFunc(voteRetryDelay, func() { l.retryVote(voter, vote, endTime) })
 		}
 	}()
+}
+
+// startDrain counts the absent voter at address until the requests that it has sent with its own vote are likely to have ended. The
+// mutex is held.
+func (l *limitShare) startDrain(address string) {
+	duration := max(l.holderDrainDuration, l.source.getDrainDuration())
+	if endTime := time.Now().Add(duration); endTime.Before(l.holdEndTimeByAddress[address]) {
+		l.holdEndTimeByAddress[address] = endTime
+		time.AfterFunc(duration, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.updateShare()
+		})
+	}
 }
 
 // retryVote asks again for a vote whose last answer is still the denial that is valid until endTime.
@@ -278,7 +298,8 @@ func (l *limitShare) canUseOwnVote() bool {
 	return l.hasJoined || usedSlotCount > 0 && usedSlotCount < l.source.policy.GetDeclaredLimits().MaxConcurrency
 }
 
-// countVotes returns the votes that this node holds until endTime, and the number of voters that are not absent. The mutex is held.
+// countVotes returns the votes that this node holds until endTime, and the number of voters that are running or may have requests in
+// flight. The mutex is held.
 func (l *limitShare) countVotes(now time.Time) (voteCount, voterCount int, endTime time.Time) {
 	endTime = now.Add(leaseDuration)
 	// voteByPeer is nil until this node has asked for votes, so it knows nothing of the other nodes' requests.
@@ -292,7 +313,7 @@ func (l *limitShare) countVotes(now time.Time) (voteCount, voterCount int, endTi
 		if isGranted {
 			voteCount++
 		}
-		if !isAbsent {
+		if !isAbsent || now.Before(l.holdEndTimeByAddress[voter.GetAddress()]) {
 			voterCount++
 		}
 		if (isGranted || isAbsent) && vote.endTime.Before(endTime) {
@@ -322,6 +343,16 @@ func (l *limitShare) countUnlistedVoters(now time.Time) int {
 	return unlistedCount
 }
 
+// areAllVotersAbsent is false if this node is a voter. The mutex is held.
+func (l *limitShare) areAllVotersAbsent(now time.Time) bool {
+	for voter, vote := range l.voteByPeer {
+		if voter.IsSelf() || !vote.hasStatus(voteAbsent, now) {
+			return false
+		}
+	}
+	return true
+}
+
 // updateShare applies the votes to the permits. The mutex is held.
 func (l *limitShare) updateShare() {
 	now := time.Now()
@@ -331,6 +362,10 @@ func (l *limitShare) updateShare() {
 	slotCount := declared.MaxConcurrency * voteCount / voterCount
 	// Only one node can have a majority, so that may use the only slot.
 	isSufficient := slotCount > 0 || 2*voteCount > voterCount || declared.MaxConcurrency == 0 && voteCount > 0
+	// The vote of another new node is no evidence of a free slot, since a third may count both as absent.
+	if !l.hasJoined && declared.MaxConcurrency > 0 && l.countUsedSlots() >= declared.MaxConcurrency {
+		isSufficient = false
+	}
 	if isSufficient {
 		l.shortageStartTime = time.Time{}
 	} else if l.shortageStartTime.IsZero() && l.waitingCount > 0 && l.canUseOwnVote() {
@@ -344,6 +379,10 @@ func (l *limitShare) updateShare() {
 	}
 	// Unlisted voters only reduce the share. They cause no shortage, since this node cannot ask for their votes.
 	voterCount += l.countUnlistedVoters(now)
+	// Other new nodes may have the same stale list, and no voter is left to tell of them. They replace the listed ones.
+	if current := l.source.fleet.view.Load(); voterCount < len(current.addresses) && l.areAllVotersAbsent(now) && !current.listsSelf() {
+		voterCount = len(current.addresses)
+	}
 	slotCount = declared.MaxConcurrency * voteCount / voterCount
 	if !l.hasJoined {
 		slotCount = min(slotCount, declared.MaxConcurrency-l.countUsedSlots())

@@ -144,23 +144,21 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 }
 
 func (c *connector) createPools(settings *config.Source, environment source.Environment) (err error) {
-	var size connpool.Size
-	accountKey := c.GetAccountKey()
-	switch {
-	case c.layout.hasMailboxes:
-		// limits.max_concurrency bounds the sum of this source, and a server counts each mailbox on its own.
-		size = mailboxesPoolSize
-		size.AccountMax = connpool.DivideSize(connpool.Size{Max: size.AccountMax}, settings, environment).Max
-		size.Max = min(size.Max, size.AccountMax)
-		size.Warm /= max(1, environment.FleetSize)
-		size.IsStandby = environment.HasPeers
-		accountKey += " " + settings.Name
-	case c.layout.hasFolders:
-		size = connpool.DivideSize(accountPoolSize, settings, environment)
-	default:
-		size = connpool.DivideSize(folderPoolSize, settings, environment)
+	size := folderPoolSize
+	if c.layout.hasFolders {
+		size = accountPoolSize
 	}
-	size.AccountKey = accountKey
+	size.AccountKey = c.GetAccountKey()
+	if c.layout.hasMailboxes {
+		// limits.max_concurrency bounds the sum of this source, and a server counts each mailbox on its own.
+		sum := connpool.DivideSize(connpool.Size{Max: mailboxesPoolSize.AccountMax}, settings, environment)
+		size = connpool.Size{
+			Max: min(mailboxesPoolSize.Max, sum.Max), Warm: mailboxesPoolSize.Warm / max(1, environment.FleetSize),
+			AccountKey: size.AccountKey + " " + settings.Name, AccountMax: sum.Max, IsStandby: sum.IsStandby, IsShared: sum.IsShared,
+		}
+	} else {
+		size = connpool.DivideSize(size, settings, environment)
+	}
 	c.maxConnectionCount = max(size.Max, size.AccountMax)
 	c.maxScanCount = max(1, size.Max-1)
 	c.maxTimeOrderMailboxCount = c.maxConnectionCount * max(1, int(environment.Timeout/minLoginTime))

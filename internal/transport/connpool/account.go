@@ -124,7 +124,7 @@ func (m *member) release(ended usage, err error) {
 	r.isBroken = r.isBroken || err != nil
 	switch isLast := m.endUsage(ended); {
 	case !isLast:
-	case r.isBroken || r.generation != m.generation:
+	case r.isBroken || r.generation != m.generation || m.size.IsShared && (m.slotCount > m.getLimit(m.size.Max) || a.slotCount > m.getAccountLimit()):
 		a.closeResource(r)
 	default:
 		r.idleTime, a.idle = time.Now(), append(a.idle, r)
@@ -187,10 +187,12 @@ func (m *member) closeIdle() {
 	}
 }
 
+func (m *member) getAccountLimit() int { return m.getLimit(max(m.size.AccountMax, m.size.Max)) }
+
 func (m *member) hasAccountRoom() bool {
 	a := m.account
 	isRefused := a.slotCount >= a.refusedCount && time.Now().Before(a.refusalEndTime)
-	return a.slotCount < max(m.size.AccountMax, m.size.Max) && !isRefused
+	return a.slotCount < m.getAccountLimit() && !isRefused
 }
 
 // rebalance serves the waiters, and closes the connections that the pool may not keep.

@@ -48,18 +48,23 @@ type Size struct {
 	PipelineDepth int
 	// IsStandby makes the pool keep no idle connection before KeepWarm, because the source's owner may need all that the server allows.
 	IsStandby bool
+	// IsShared halves Max and AccountMax except during a KeepWarm whose context is not minimal, because another node may have the other half.
+	IsShared bool
 }
 
 // DivideSize returns one node's share of the connections of the fleet. limits.max_concurrency replaces
 // defaults.Max, and rules out pipelining because it bounds the requests in flight. A node whose share is less than one connection opens one on demand, and keeps none warm.
 func DivideSize(defaults Size, settings *config.Source, environment source.Environment) Size {
 	if limit := settings.Limits.MaxConcurrency; limit > 0 {
-		defaults.Max, defaults.PipelineDepth = limit, 0
+		defaults.Max, defaults.PipelineDepth, defaults.IsShared = limit, 0, environment.HasPeers
+		if defaults.AccountKey == "" { // The pools from before and after a reload share the limit.
+			defaults.AccountKey, defaults.AccountMax = settings.Name, 0
+		}
 	}
 	fleetSize := max(1, environment.FleetSize)
 	share := defaults.Max / fleetSize
 	return Size{
-		Max: max(1, share), Warm: min(share, defaults.Warm), IsStandby: environment.HasPeers,
+		Max: max(1, share), Warm: min(share, defaults.Warm), IsStandby: environment.HasPeers, IsShared: defaults.IsShared,
 		PipelineDepth: defaults.PipelineDepth, AccountKey: defaults.AccountKey, AccountMax: defaults.AccountMax / fleetSize,
 	}
 }
@@ -77,7 +82,8 @@ func New[C Connection](size Size, connect func(context.Context) (C, error)) (*Po
 }
 
 // KeepWarm opens the warm connections, replaces the broken ones and closes the surplus, until ctx is done. From then
-// on the pool keeps no idle connection, since another node has become the source's owner.
+// on the pool keeps no idle connection, since another node has become the source's owner. With network.MarkMinimal it only keeps
+// the connections that requests have opened.
 func (p *Pool[C]) KeepWarm(ctx context.Context) {
 	p.keepWarm(ctx, func(context.Context) []string { return []string{p.login} })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/transport/network"
 )
 
 // Group holds the connections of a source that logs in under several names, with one Pool for each. Size.Max and
@@ -28,6 +29,8 @@ type group struct {
 	accountWarmCount int
 	// keepsIdle is false once keepWarm has ended, after close, and for a standby before keepWarm.
 	keepsIdle, isClosed bool
+	// isWhole is true during a keepWarm that is not minimal.
+	isWhole bool
 }
 
 // NewGroup returns a group without connections.
@@ -70,10 +73,13 @@ func (g *group) getMember(login string) *member {
 }
 
 func (g *group) keepWarm(ctx context.Context, listLogins func(context.Context) []string) {
-	g.setKeepsIdle(true)
-	defer g.setKeepsIdle(false)
+	isWhole := !network.IsMinimal(ctx)
+	g.setKeepsIdle(isWhole || g.size.Max > 1, isWhole)
+	defer g.setKeepsIdle(false, false)
 	for {
-		g.setWarmLogins(listLogins(ctx))
+		if isWhole {
+			g.setWarmLogins(listLogins(ctx))
+		}
 		if sleep.For(ctx, maintenanceInterval) != nil {
 			return
 		}
@@ -81,11 +87,22 @@ func (g *group) keepWarm(ctx context.Context, listLogins func(context.Context) [
 	}
 }
 
-func (g *group) setKeepsIdle(keepsIdle bool) {
+// getLimit returns the part of limit that applies now. The mutex of the account is held.
+func (g *group) getLimit(limit int) int {
+	if g.size.IsShared && !g.isWhole {
+		return max(limit/2, 1)
+	}
+	return limit
+}
+
+func (g *group) setKeepsIdle(keepsIdle, isWhole bool) {
 	a := g.account
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	g.keepsIdle = keepsIdle && !g.isClosed
+	g.keepsIdle, g.isWhole = keepsIdle && !g.isClosed, isWhole
+	for _, m := range g.memberByLogin {
+		m.warmCount = 0
+	}
 	for _, r := range a.takeIdle(func(r *resource) bool { return !r.member.keepsIdle }) {
 		a.closeResource(r)
 	}
@@ -160,7 +177,7 @@ func (g *group) close() {
 	wasClosed := g.isClosed
 	g.isClosed = true
 	g.account.mutex.Unlock()
-	g.setKeepsIdle(false)
+	g.setKeepsIdle(false, false)
 	g.cancelDials()
 	g.slots.Wait()
 	if !wasClosed {

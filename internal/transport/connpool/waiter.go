@@ -130,7 +130,7 @@ func (a *account) serveWaiter(w *waiter) bool {
 // growPool starts a dial if m may have another connection. It is for w, unless that is nil.
 func (a *account) growPool(m *member, w *waiter) {
 	switch {
-	case w != nil && w.hasDial || m.slotCount >= m.size.Max || m.hasLoginFailure():
+	case w != nil && w.hasDial || m.slotCount >= m.getLimit(m.size.Max) || m.hasLoginFailure():
 	case m.hasAccountRoom():
 		m.startDial(w)
 	case len(a.idle) > 0 && (m.slotCount == 0 || time.Since(a.idle[0].idleTime) >= minEvictionAge):

@@ -102,9 +102,34 @@ machine made it worse was not separated.
 | `354091dd` before a rebase | 54; 84; 82 | 2.0; 1.5; 1.6 | 6; 5; 5 | 0; 0; 5.8 |
 | `e1adfaf4` | 57; 63; 54 | 1.9; 1.5; 1.8 | 7; 5; 5 | 0; 0; 0 |
 
-A second caller lost 0 to 9% at three times the peak, and 63 to 81% at ten times. **Ten times the peak still collapses,** and serves less than the 9 to 10% before. It is over 8,000 requests a second, so at 0.1 ms
+A second caller lost 0 to 9% at three times the peak, and 63 to 81% at ten times. Ten times the peak still collapsed, and served less than the 9 to 10% before. It is over 8,000 requests a second, so at 0.1 ms
 each the refusals alone take the core, and the client then dials again. Session resumption would not help, since the benchmark's client keeps no session. To stop accepting would save the handshakes' part only, and would hold
 health checks in the same backlog. Neither was built.
+
+## Ten times the peak
+
+If a page takes the CPU time P and a refusal R, a core that is offered ten times its peak can serve at most (P − 10 R) / (P − R) of that peak. These runs were on a shared machine with a load of 50 to 100 on 32 cores,
+where the peak was 340 to 680 pages/s. R is from a profile of each protocol, and the limit takes P as 1.6 to 2.2 ms.
+
+| Clients | R | Limit | Served |
+| --- | --- | --- | --- |
+| TLS and HTTP/2 | 0.07 ms | 59 to 70% | 22 and 32% |
+| TLS and HTTP/1.1, with a dial for each request | 0.10 to 0.12 ms, to accept and reset a connection | 27 to 57% | see below |
+
+| Design for HTTP/1.1 | Served, % | The second caller lost, % |
+| --- | --- | --- |
+| before | 8; 3 | 75; 84 |
+| Reset the excess connections at once | 11; 15; 13 | 75; 72; 75 |
+| Leave them unread for 5 s | 17 | 66 |
+| The same, and delay refusals | 67; 68 | 16; 19 |
+| The same, but with at most 2,500 unread connections | 6; 8; 14 | 69; 78; 66 |
+| **The same, with all spare descriptors, and the delay only above 2,048 of them** | 31; 71 | 25; 9 |
+
+The delay works because the benchmark has at most 8,000 requests in flight, so a result can exceed the limit. A process with few descriptors is in the fifth row. The second caller asks for 5 pages a second beside 50 other users,
+so it is refused whenever the node serves fewer than 255.
+
+**HTTP/2 stays at a third to a half of its limit.** The profile showed the core a third idle: the lag of the refusals' bursts probably holds the rate at its lower bound. Raising that bound from 15 to 35% of the CPU time
+served 27% in one run, with a p99 of 15 times the floor instead of 2.6, and was not kept.
 
 ## Health checks and clients
 

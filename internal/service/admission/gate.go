@@ -32,8 +32,7 @@ const (
 	shedInterval   = 500 * time.Millisecond
 	shedEndDivisor = 16
 	// A refusal is delayed by about the duration of a page, unless maxDelayedCount others are. An immediate one frees
-	// its client to send the next request, and makes the node look the least busy to a balancer. But a delayed one holds its connection,
-	// so there is no delay while handshakes wait: a client without a free connection opens one for each request.
+	// its client to send the next request, and makes the node look the least busy to a balancer. delaysRefusals has the exception.
 	refusalDelay    = 250 * time.Millisecond
 	maxDelayedCount = 512
 
@@ -70,8 +69,10 @@ type Gate struct {
 
 	handshakeQueues       *simplelru.LRU[string, *handshakeQueue]
 	waitingHandshakeCount atomic.Int64
+	shedConnectionCount   atomic.Int64
 
-	isShedding bool
+	isShedding      bool
+	lastRefusalTime time.Time
 	// requestCount and refusalCount count from shedStartTime.
 	shedStartTime              time.Time
 	requestCount, refusalCount int
@@ -107,7 +108,7 @@ func newGate(registerer prometheus.Registerer) *Gate {
 // Admit returns nil when a request of callerID may start. Otherwise the error is ErrOverloaded or that of ctx.
 func (g *Gate) Admit(ctx context.Context, callerID string) error {
 	err := g.waitForDecision(ctx, callerID, &waiter{})
-	if errors.Is(err, ErrOverloaded) && g.waitingHandshakeCount.Load() == 0 && g.delaySlots.TryAcquire(1) {
+	if errors.Is(err, ErrOverloaded) && g.delaysRefusals() && g.delaySlots.TryAcquire(1) {
 		defer g.delaySlots.Release(1)
 		time.Sleep(refusalDelay)
 	}
@@ -216,6 +217,7 @@ func (g *Gate) dispatch(now time.Time) {
 	for g.isShedding && g.queue.waiters.Len() > minQueueLength && g.queue.cost.Seconds() > g.controller.rate*g.limits.shedWait.Seconds() {
 		g.queue.remove(g.queue.selectWaiterToRefuse(now), ErrOverloaded)
 		g.refusalCount++
+		g.lastRefusalTime = now
 		g.metrics.refusals.Inc()
 	}
 }

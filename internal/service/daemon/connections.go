@@ -27,6 +27,8 @@ type connectionTable struct {
 	// Above softLimit, connections that have been idle for minIdleAge are closed. Above hardLimit any idle one is,
 	// and that may be the new one. The remaining descriptors are for sources and files.
 	softLimit, hardLimit int
+	// descriptorCount is the part of the process's descriptors that clients may take.
+	descriptorCount int
 
 	mutex sync.Mutex
 	// elementByConnection holds every open connection, with nil for one that is serving a request.
@@ -45,10 +47,11 @@ type idleConnection struct {
 // newConnectionTable derives the limits from those of the process. TuneGarbageCollector must have run.
 func newConnectionTable() *connectionTable {
 	descriptorLimit, memoryLimit := int64(GetDescriptorLimit()), debug.SetMemoryLimit(-1)
-	connectionBytes := max(memoryLimit-reservedBytes, memoryLimit/4)
+	descriptorCount, connectionBytes := descriptorLimit/4*3, max(memoryLimit-reservedBytes, memoryLimit/4)
 	return &connectionTable{
 		softLimit:           int(min(descriptorLimit/2, connectionBytes/memoryPerConnection)),
-		hardLimit:           int(min(descriptorLimit/4*3, connectionBytes/memoryPerBusyConnection)),
+		hardLimit:           int(min(descriptorCount, connectionBytes/memoryPerBusyConnection)),
+		descriptorCount:     int(descriptorCount),
 		elementByConnection: map[net.Conn]*list.Element{},
 	}
 }

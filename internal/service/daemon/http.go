@@ -27,6 +27,9 @@ const (
 	// maxConcurrentStreams lets one HTTP/2 connection of a balancer carry many walks.
 	maxConcurrentStreams = 1000
 
+	// The runtime polls the sockets only when no goroutine can run, so the listener sleeps after it has shed this many in a row.
+	shedBatchCount = 8
+
 	// idleGracePeriod is how long a draining server keeps idle connections, on which a request may be in transit.
 	idleGracePeriod   = 500 * time.Millisecond
 	drainPollInterval = 5 * time.Millisecond
@@ -36,6 +39,10 @@ const (
 
 // HTTPServer serves HTTP/1.1 and HTTP/2, with or without TLS.
 type HTTPServer struct {
+	// ShedConnection, if set before Serve, reports whether it takes a new connection, which the server then never sees.
+	// It may keep spareDescriptorCount such connections open.
+	ShedConnection func(connection net.Conn, spareDescriptorCount int) bool
+
 	server      http.Server
 	logger      *slog.Logger
 	connections *connectionTable
@@ -75,6 +82,11 @@ func (s *HTTPServer) SetConnectionContext(derive func(context.Context, net.Conn)
 // Serve returns the failure of listener, or nil once ctx is done. It then goes on serving until Drain.
 func (s *HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 	limitUnsentBytes(listener)
+	if s.ShedConnection != nil {
+		listener = sheddingListener{Listener: listener, shedConnection: func(connection net.Conn) bool {
+			return s.ShedConnection(connection, s.connections.descriptorCount-s.connections.countConnections())
+		}}
+	}
 	failure, listener := make(chan error, 1), newHeaderBudgetListener(rawconn.WrapListener(listener))
 	go func() {
 		if s.server.TLSConfig != nil {
@@ -88,6 +100,24 @@ func (s *HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	case <-ctx.Done():
 		return nil
+	}
+}
+
+// sheddingListener offers each connection to shedConnection before it has a goroutine or a buffer.
+type sheddingListener struct {
+	net.Listener
+	shedConnection func(net.Conn) bool
+}
+
+func (l sheddingListener) Accept() (net.Conn, error) {
+	for shedCount := 1; ; shedCount++ {
+		connection, err := l.Listener.Accept()
+		if err != nil || !l.shedConnection(connection) {
+			return connection, err
+		}
+		if shedCount%shedBatchCount == 0 {
+			time.Sleep(time.Microsecond)
+		}
 	}
 }
 

@@ -175,6 +175,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, files daemon.Fi
 	go n.fleet.FollowDNS(ctx)
 
 	httpServer := daemon.NewHTTPServer(n.fleet.WrapHandler(n.server), n.gate.PaceHandshakes(n.buildTLSConfig()), n.logger)
+	httpServer.ShedConnection = n.gate.ShedConnection
 	if err := httpServer.Serve(ctx, listener); err != nil {
 		return err
 	}

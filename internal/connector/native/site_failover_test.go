@@ -1,7 +1,9 @@
 package native
 
 import (
+	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -23,4 +25,31 @@ func TestUnevenRepliesLeaveTimeToAskAnotherReplica(t *testing.T) {
 	delay, lateness := client.getLateDelay()
 	assert.LessOrEqual(t, delay, timeout/2)
 	assert.LessOrEqual(t, lateness, timeout/2)
+}
+
+// A node that is short of CPU adds a random delay to the replies of every replica.
+func TestSlowReplicaIsToldFromAHealthyOneDespiteTheNodesOwnDelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount, meanOwnDelay = 500, 150 * time.Millisecond
+		random := rand.New(rand.NewPCG(1, 1))
+		client := &siteClient{replicas: []*replica{{}, {}}}
+		countEjectedRounds := func(firstReplicaDelay time.Duration) (counts [2]int) {
+			for range roundCount {
+				for index, delay := range []time.Duration{firstReplicaDelay, 0} {
+					reply := &siteReply{call: &siteCall{isPage: true}, replica: client.replicas[index], sendTime: time.Now()}
+					time.Sleep(delay + time.Duration(random.ExpFloat64()*float64(meanOwnDelay)))
+					client.recordReply(reply)
+					if reply.replica.score.IsEjected() {
+						counts[index]++
+					}
+				}
+			}
+			return counts
+		}
+		assert.Equal(t, [2]int{}, countEjectedRounds(0))
+		counts := countEjectedRounds(250 * time.Millisecond)
+		assert.Greater(t, counts[0], roundCount*9/10)
+		assert.Zero(t, counts[1])
+		assert.Less(t, countEjectedRounds(0)[0], roundCount/10)
+	})
 }

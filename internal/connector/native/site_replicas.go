@@ -25,6 +25,8 @@ const (
 	minSlowness = 80 * time.Millisecond
 	// minDurationSampleCount replies show what is usual on a replica.
 	minDurationSampleCount = 4
+	// The medians of minMedianSampleCount replies of two equal replicas rarely differ by half of their spread.
+	minMedianSampleCount = 32
 	// The copies that a replica gets while it is avoided are probeInterval, and requestsPerProbe requests, apart.
 	probeInterval, requestsPerProbe = 500 * time.Millisecond, 8
 	// A replica counts as shedding load for this long after a refusal.
@@ -147,12 +149,20 @@ func (c *siteClient) recordReply(reply *siteReply) {
 		for _, other := range c.replicas {
 			usual := other.durations.GetEstimate()
 			isComparable := other != current && usual.SampleCount >= minDurationSampleCount && other.rank(nil) == 0
-			if isComparable && duration > usual.Median+max(usual.Median/4, 4*usual.Spread, minSlowness) {
+			if isComparable && isSlowReply(duration, current.durations.GetEstimate(), usual) {
 				penalty = 1
 			}
 		}
 	}
 	current.score.Add(penalty, reply.sendTime)
+}
+
+// isSlowReply compares a reply of one replica, whose estimate is own, with what is usual on another. The delays of a node that is short of
+// CPU widen the spread of both, but not the gap between their medians. So a smaller excess counts if the medians show it too.
+func isSlowReply(duration time.Duration, own, usual latency.Estimate) bool {
+	computeBound := func(noise time.Duration) time.Duration { return usual.Median + max(usual.Median/4, noise, minSlowness) }
+	hasMedians := min(own.SampleCount, usual.SampleCount) >= minMedianSampleCount
+	return duration > computeBound(4*usual.Spread) || hasMedians && min(duration, own.Median) > computeBound(usual.Spread/2)
 }
 
 func (r *replica) hasFailedToRead(sourceName string) bool {

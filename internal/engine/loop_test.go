@@ -50,9 +50,7 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 
 // The second cursor leads to rows before the reply of the first, so the two replies share no row.
 func TestTwoBackwardCursorsWithoutASharedRowRepeatNoRow(t *testing.T) {
-	knownbug.Run(t, "is not less than or equal to", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { checkRandomCycle(t, 6200761) })
-	})
+	synctest.Test(t, func(t *testing.T) { checkRandomCycle(t, 6200761) })
 }
 
 // TestRandomCycleWithEmptyRepliesIsRefused puts empty replies into the cycle, in sources of every class.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,7 +69,7 @@ func TestChangesInDeferredSources(t *testing.T) {
 }
 
 func TestDeferredUnorderedSourceThatChangesMarksItsRepeats(t *testing.T) {
-	runFailingSeed(t, "repeats without a mark", checkChangesInDeferredSources, 6200062)
+	synctest.Test(t, func(t *testing.T) { checkChangesInDeferredSources(t, newRandom(6200062)) })
 }
 
 // The ids are too long for the token to hold that of a deferred source, which then loses its last consumed rows.

@@ -190,8 +190,8 @@ anchor. After `source_changed` the client retried, and then restarted the source
 | groups of four rows that shuffle before 30% or all of the requests | 753 | 71 | 50 |
 
 The last three lines are the documented limit of an unverified source. In the traced losses after edits, a move and a deletion cancelled out, so the anchor kept its index
-and its successor. The loss in the second line had fixed pages, for which two opposite shifts within a page are a documented limit. It did not recur in ten runs of its seed, so
-that cause is not proven. The manual said that a source which shuffles always fails before a row repeats, and was corrected.
+and its successor. The loss in the second line had fixed pages, for which two opposite shifts within a page are a documented limit. It did not recur in ten runs of its seed, but
+[a later test](../bugs/paging/opposite-shifts-at-a-page-end.md) showed losses of that kind. The manual said that a source which shuffles always fails before a row repeats, and was corrected.
 
 ### The last check
 

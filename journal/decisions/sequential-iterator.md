@@ -51,3 +51,5 @@ The workloads `purged-logs`, `batch-imports` and `metered-apis` have these cases
 
 `fedsearch workload run --seed 4242 workloads/live.yaml` ran once on each release, on 8 cores of a busy machine. Neither history had a violation. d9fd47e2 had 721 refused or incomplete pages in
 14,673 resumes, with 398 restarts. f936703a had 1,006 in 15,195, with 557 restarts.
+
+The excess came from [positions after the first row](../bugs/paging/only-consumed-row-refuses-a-source.md), which no longer fail.

@@ -18,7 +18,7 @@ import (
 //
 // If a search from the first row finds none of them, the page fails with source_changed. If it finds the unedited
 // anchor after other rows than its predecessors, or wherever insertions alone can have put it, the stream instead starts
-// again with marks, once.
+// again with marks, once. If the anchor is the only consumed row, the stream starts again with a mark on that row alone.
 
 const (
 	// minSearchExcess is the least number of rows beyond the expected index that a search from the first row reads.
@@ -138,7 +138,7 @@ func (l *anchorLocator) findAnchor() int {
 			continue
 		}
 		width, shift := int(l.anchor.width), l.getShift(index+1)
-		if l.content != 0 && !l.isEdited(index) {
+		if l.content != 0 && !l.isEdited(index) && l.hasDistinctContent(index) {
 			width += 7
 		}
 		if l.precedesSuccessor(index+1) || index > 0 && l.predecessor.matches(&l.rows[index-1]) {
@@ -149,6 +149,17 @@ func (l *anchorLocator) findAnchor() int {
 		}
 	}
 	return -1
+}
+
+// hasDistinctContent reports whether no row near index has its ContentHash. That of a row which does not match covers only its time,
+// and identifies no row if the source has none or many equal ones.
+func (l *anchorLocator) hasDistinctContent(index int) bool {
+	for other := max(index-followingRowCount, 0); other < min(index+followingRowCount, len(l.rows)); other++ {
+		if other != index && l.rows[other].ContentHash == l.rows[index].ContentHash {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *anchorLocator) isEdited(index int) bool {
@@ -263,6 +274,8 @@ func (l *anchorLocator) locateDetachedAnchor(index int) (_ location, isDecided b
 		comparedCount = trendHistoryLength - 1
 	}
 	switch {
+	case isLate && hasOtherSuccessor && l.canRestartExactly(): // No predecessor shows whether it has passed the rows before it.
+		return l.restartExactly(), true
 	case l.mayHavePassedRows(index), l.precedesConsumedRows(cut):
 		return missed, false
 	case !l.followsPredecessors(index, comparedCount):
@@ -378,8 +391,9 @@ func (l *anchorLocator) startsWithPredecessors(cut int) bool {
 // acceptPredecessor makes the row before cut the anchor, in place of one that is missing.
 func (l *anchorLocator) acceptPredecessor(cut int) location {
 	l.formerAnchor, l.history = l.anchor, l.history[:max(len(l.history)-1, 0)]
+	isMoved := l.hasRejectedAnchor || l.anchor.find(l.rows) >= 0
 	found := l.accept(cut)
-	if found.hasAnchor = false; cut == 1 {
+	if found.hasAnchor, found.mayBeShuffled = false, isMoved; cut == 1 {
 		l.predecessor = rowHash{}
 	}
 	return found
@@ -408,6 +422,8 @@ func (l *anchorLocator) continueSearch(hasAnchor bool) (location, error) {
 		return missed, nil
 	case l.contract.Class != ClassUnordered: // The token had no space for the id, and any row may be a consumed one.
 		return l.restartMarked(), nil
+	case l.canRestartExactly():
+		return l.restartExactly(), nil
 	}
 	return missed, source.Errorf(
 		api.SourceChanged,
@@ -432,6 +448,17 @@ func (l *anchorLocator) mayHaveOnlyInsertions() bool {
 // restartMarked moves the position to the first row, and marks all rows from there on.
 func (l *anchorLocator) restartMarked() location {
 	l.anchorPosition = anchorPosition{marksRows: true}
+	return location{outcome: outcomeMissed, firstEvidence: len(l.rows), mayBeShuffled: l.contract.Class == ClassUnordered}
+}
+
+// canRestartExactly reports whether the anchor is the only row that a restart would bring again.
+func (l *anchorLocator) canRestartExactly() bool {
+	return l.rowCount == 1 && !l.formerAnchor.isKnown() && !l.contract.isTimeOrder()
+}
+
+// restartExactly moves the position to the first row, and marks the anchor wherever it comes.
+func (l *anchorLocator) restartExactly() location {
+	l.anchorPosition = anchorPosition{marksRows: l.marksRows, formerAnchor: l.anchor}
 	return location{outcome: outcomeMissed, firstEvidence: len(l.rows)}
 }
 
@@ -443,7 +470,8 @@ func (l *anchorLocator) accept(cut int) location {
 	// After a search, the next read must not start another. With offsets, one reply around the position decides instead.
 	if cut == len(l.rows) && !l.isLast && (!l.isSearch || l.contract.CursorType == source.CursorOffset) {
 		l.successor = successor
-	} else if cut == len(l.rows) && !l.isLast && l.isWholeSearch {
+	}
+	if cut == len(l.rows) && !l.isLast && l.isWholeSearch {
 		l.predecessor = rowHash{} // A later row can have its short hash by chance.
 	}
 	if read := history("").addRows(l.rows[:cut], len(l.history)); !l.history.hasSameEnd(read) {

@@ -20,13 +20,13 @@ const (
 type pageEnd struct {
 	// cursor, if Valid, is the opaque cursor of the next page.
 	cursor source.Cursor
-	// lastRow has ended the page while firstRow started the next one. Both are known, or neither.
-	lastRow, firstRow rowHash
+	// pageDigest covers the rows that the page had while firstRow started the next one. Both are known, or neither.
+	pageDigest, firstRow rowHash
 }
 
 func (p *pageEnd) code(codec *bitstream.Codec) {
 	codeCursor(codec, &p.cursor)
-	p.lastRow.code(codec, 0)
+	p.pageDigest.code(codec, 0)
 	p.firstRow.code(codec, 0)
 }
 
@@ -45,7 +45,7 @@ func (r *cursorReader) planPageEnd(head *pendingRead) {
 		return
 	}
 	if hint.next.Valid {
-		if known.lastRow.isKnown() && !r.holdsBuffer() {
+		if known.pageDigest.isKnown() && !r.holdsBuffer() {
 			head.neighbor = r.send(r.newRead(hint.cursor, hint.nextOffset))
 		}
 		return
@@ -60,7 +60,7 @@ func (r *cursorReader) planPageEnd(head *pendingRead) {
 	case remainingRows < 0:
 		read := r.planRead(&cursorHint{cursor: following.cursor}, -remainingRows)
 		read.isPipelined, r.readAhead = true, []*pendingRead{r.send(read)}
-	case remainingRows < max(r.needed.missingRows, minPageEndDistance) && !known.lastRow.isKnown(),
+	case remainingRows < max(r.needed.missingRows, minPageEndDistance) && !known.pageDigest.isKnown(),
 		remainingRows == 0 && isDetector && detector.widenRequest(1) > 1: // The position needs the row after it.
 		head.neighbor = r.send(r.newRead(following.cursor, 1))
 	}
@@ -81,7 +81,7 @@ func (r *cursorReader) collectPageEnd(read *pendingRead, then func() (*Batch, er
 	}
 	return r.collect(read.neighbor, func() (*Batch, error) { // Its failure concerns only a later resume.
 		if following := read.neighbor.reply; len(reply.Rows) > 0 && len(following.Rows) > 0 {
-			known.lastRow = newRowHash(hashReply(reply), pageEndHashWidth)
+			known.pageDigest = digestPage(reply.Rows)
 			known.firstRow = newRowHash(following.Rows[0].Hash, pageEndHashWidth)
 			r.hasRecordedPageEnd = true
 		}
@@ -94,8 +94,16 @@ func (r *cursorReader) collectPageEnd(read *pendingRead, then func() (*Batch, er
 func (r *cursorReader) isKnownJoin(read *pendingRead, first int) bool {
 	known, later := &r.hint.estimates.pageEnd, read.reply.Rows
 	replyStart := len(r.buffer.rows) - len(later)
-	return !r.hasRecordedPageEnd && len(later) > 0 && known.firstRow.matches(&later[0]) && known.lastRow.matches(&r.buffer.rows[replyStart-1]) &&
-		r.proof.hasStableOrder() && len(r.listJoins(first, replyStart, false)) == 1
+	if r.hasRecordedPageEnd || len(later) == 0 || !known.firstRow.matches(&later[0]) || !r.proof.hasStableOrder() {
+		return false
+	}
+	joins := r.listJoins(first, replyStart, false)
+	return len(joins) == 1 && known.pageDigest == digestPage(r.buffer.rows[joins[0].start:joins[0].end])
+}
+
+// digestPage covers all of rows, since a deletion and an insertion among them restore the last one.
+func digestPage(rows []ScannedRow) rowHash {
+	return newRowHash(uint64(addRowsToDigest(0, rows)), pageEndHashWidth)
 }
 
 // trimPageEnd drops the cursor of the next page from h, unless remainingRows rows of this one are left for about three

@@ -272,9 +272,17 @@ func (r *cursorReader) locate(read *pendingRead) (*Batch, error) {
 	rows, located := r.getWindow(len(r.buffer.rows)), r.proof.clone()
 	rows.isLast = !read.reply.NextCursor.Valid
 	found, err := located.locate(&rows)
-	if err != nil {
+	switch {
+	case err != nil:
 		return r.recoverFromContradiction(toSourceError(err))
+	case found.mayBeShuffled:
+		return r.rejectShuffle(r.listReplies(), func() (*Batch, error) { return r.useLocation(read, located, found) })
 	}
+	return r.useLocation(read, located, found)
+}
+
+// useLocation continues from found, which located has given for the buffer that ends with the reply of read.
+func (r *cursorReader) useLocation(read *pendingRead, located proof, found location) (*Batch, error) {
 	switch {
 	case found.outcome == outcomeAhead && r.selectLongerRead(read):
 		r.closeBuffer()
@@ -289,7 +297,7 @@ func (r *cursorReader) locate(read *pendingRead) (*Batch, error) {
 		return r.replaceHint(read)
 	}
 	// The rows may seem changed only because a shift has hidden some between two replies.
-	return r.confirmJoins(read, found.firstEvidence, len(rows.rows), func(isJoined bool) (*Batch, error) {
+	return r.confirmJoins(read, found.firstEvidence, len(r.buffer.rows), func(isJoined bool) (*Batch, error) {
 		if !isJoined {
 			return r.retry()
 		}

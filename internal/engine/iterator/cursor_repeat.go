@@ -120,7 +120,13 @@ func (r *cursorReader) lookAheadOfJoin(
 	ahead := newLookahead(r, reply, r.buffer.rows[:len(r.buffer.rows)-len(reply.Rows)])
 	mayHideCycle := r.newCycleBound(reply, knownCount)
 	canContinue := func(last *Reply) bool {
+		neededRows := rating == joinNeedsRows
 		rating = detector.rateJoin(ahead.firstRows, false)
+		// The cursor of last may have led back too, and so have broken the run. The comparison then starts again from it.
+		if neededRows && rating < joinNeedsRows && isRareRun(len(last.Rows), knownCount) && detector.rateJoin(last.Rows, false) >= joinNeedsRows {
+			ahead.firstRows = slices.Clone(last.Rows[:min(len(last.Rows), historyRunLength)])
+			rating = detector.rateJoin(ahead.firstRows, false)
+		}
 		if rating != joinIsUnknown || hasOtherGuard || ahead.rowCount-2*r.getMaxLimit() >= consumedCount {
 			return rating == joinNeedsRows
 		}
@@ -133,6 +139,11 @@ func (r *cursorReader) lookAheadOfJoin(
 		hasRecurred := result == lookaheadRecurred || ahead.replyCount > 0 && findHash(ahead.last.Rows, reply.Rows[0].Hash) >= 0
 		return then(rating != joinIsSuspect && !hasRecurred && !needsSearch)
 	})
+}
+
+// isRareRun reports whether at most 1 in 4 runs of rowCount new rows is among knownCount fingerprints by chance.
+func isRareRun(rowCount int, knownCount int64) bool {
+	return 1<<(fingerprintWidth*min(rowCount, historyRunLength)) >= 4*knownCount
 }
 
 // newCycleBound returns the function that says whether a lookahead from reply on goes on after last, the reply at

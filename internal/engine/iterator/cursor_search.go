@@ -59,6 +59,35 @@ func (r *cursorReader) newChangedError() error {
 	)
 }
 
+// rejectShuffle continues with then, unless a second read of one of replies has the same rows in another order. One reply cannot tell
+// a source that shuffles its rows for each request from one with insertions and deletions, and a restart would only repeat its rows.
+func (r *cursorReader) rejectShuffle(replies []join, then func() (*Batch, error)) (*Batch, error) {
+	if len(replies) == 0 {
+		return then()
+	}
+	earlier := r.buffer.rows[replies[0].start:replies[0].end]
+	return r.await(replies[0].again, func(reply *Reply) (*Batch, error) {
+		if !haveSameOrder(earlier, reply.Rows) {
+			return nil, source.Errorf(api.SourceChanged, "its rows around row %d change their order between equal requests", r.rowCount)
+		}
+		return r.rejectShuffle(replies[1:], then)
+	})
+}
+
+// haveSameOrder reports whether the rows that left and right share are in the same order in both.
+func haveSameOrder(left, right []ScannedRow) bool {
+	previousIndex := -1
+	for index := range left {
+		if sharedIndex := findHash(right, left[index].Hash); sharedIndex >= 0 {
+			if sharedIndex < previousIndex {
+				return false
+			}
+			previousIndex = sharedIndex
+		}
+	}
+	return true
+}
+
 // endSearch makes hint, which leads to the position, that of the reader.
 func (r *cursorReader) endSearch(hint cursorHint) {
 	r.hint, r.hint.stage = hint, stageNone

@@ -107,6 +107,8 @@ type location struct {
 	end int
 	// hasAnchor is true if the row before cut is the last one that was consumed.
 	hasAnchor bool
+	// mayBeShuffled is true if consumed rows are to come again because of a change that another order of each reply also explains.
+	mayBeShuffled bool
 	// isUnverified and breaksTieOrder are those of the Batch.
 	isUnverified, breaksTieOrder bool
 }

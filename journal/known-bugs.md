@@ -7,8 +7,7 @@
 Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
 
 ### Paging
-- `TestUnorderedSourceWithAnotherOrderInEachReplyRepeatsNoRow` fails in about 1 of 1,000 runs, with cursors and pages of 50. `followsConsumedRun` takes a source that shuffles its ties for one with insertions,
-  and restarts it with `may_repeat`. A run of 8 rows in place of 6 did not help. Without that rule, an insertion and a deletion shortly before one position would be refused.
+- `TestWalksKeepTheRecordedOrderAndCost/kind/ordered_ids` failed 16 of 40 runs on a busy machine, with 594 to 598 requests for a limit of 596. About 50 speculative requests race with their cancellation.
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
 
 ### Connectors
@@ -47,7 +46,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 
 | No. | What happens | State |
 | --- | --- | --- |
-| K1 | On 75e3c777, 1 of 12,084 walks of a constantly changing unordered source with fixed pages lost 5 unchanged rows. It fits the limit of two opposite shifts, but ten reruns of the seed did not show it. | Not examined. |
 | K2 | A gateway with `memory_limit: 128MiB`, 32 clients and rows of 200 to 750 KB reaches 123 to 139 MiB if other processes take its cores, and 120 MiB otherwise. | [Fixed](bugs/gateway/gateway-blocks-exceed-memory-limit.md) but for that excess, which is [greater at smaller limits](bugs/gateway/overloaded-gateway-exceeds-small-memory-limit.md). |
 | K3 | Four concurrent exports of mails of 1 MB with colored logs took a node to 511 to 561 MiB at the default limit of 512, in 5 of 6 runs. Cause not established; no later measurement is recorded. | Not examined. |
 | K4 | At ten times its peak, a node serves only 13 to 32% of that peak, with a p99 of up to 27 times the floor, also without TLS and with HTTP/2. `overload_collapses_goodput` failed once (22%) beside other load. Cause not isolated. | Not examined. |
@@ -66,7 +64,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K18 | A source with fixed or one-row replies hides an unchanged row if it shifts back and forth between all reads. | No fix exists, or an attempt failed. |
 | K20 | A tie that moves within over 1,000 unordered ties, or 10 replies of them, repeats once unmarked. | No fix exists, or an attempt failed. |
 | K21 | Such a run repeats with the mark while each pass loses a tie, and fails after 255 passes. The source must be restarted. | Breaks no promise. |
-| K22 | A change beside the position of an unordered source, or retention of its anchor, fails the bookmark with `source_changed` until the source is read again from its start. `live.yaml`: 1,006 refused or incomplete pages in 15,195 resumes and 557 restarts, 1.4 to 2 times as many as d9fd47e2. | Breaks no promise. |
+| K22 | A change beside the position of an unordered source, or retention of its anchor, fails the bookmark with `source_changed` until the source is read again from its start. | Breaks no promise. [The excess over d9fd47e2 is fixed.](bugs/paging/only-consumed-row-refuses-a-source.md) |
 | K23 | A bookmark that `run_ahead` refused after 128 replies stays refused when the source is repaired, until the guard is turned off. | A fix is known. |
 | K24 | Offsets that shift back and forth during a read give an unchanged tie `may_repeat` (5 of 33 runs). | An attempt was undone. |
 | K25 | After a change in an unordered source, or in a full token, all remaining rows of a source can carry `may_repeat`. | Not examined. |

@@ -28,7 +28,7 @@ auth:
   client_secret: %s
   public_url: http://%s
   grants: {investigator: [imap, memos, postgres], colleague: [postgres], reviewer: [live-mail, live-table],
-    clerk: [filed], deputy: [filed]}
+    clerk: [filed], deputy: [filed], analyst: [memos, archive]}
 sources:
 `
 
@@ -47,6 +47,8 @@ func TestPageOnRealServers(t *testing.T) {
 	routes.Handle("POST /filed", fileMessages)
 	routes.Handle("POST /live-mail", liveMail)
 	routes.Handle("POST /live-table", liveTable)
+	archiveEntry, setArchiveState := createArchiveDatabase(t, postgres)
+	routes.Handle("POST /archive", setArchiveState)
 	// This request names the user, and the group, that the provider signs in next.
 	routes.HandleFunc("/users/{name}", func(_ http.ResponseWriter, request *http.Request) {
 		name := request.PathValue("name")
@@ -60,7 +62,7 @@ func TestPageOnRealServers(t *testing.T) {
 	memos := dovecot.CreateMailbox(t, "Memos", []string{memoMessage, memoMessage})
 	for _, entry := range []string{
 		dovecot.LoadDocuments(t), strings.Replace(memos, "name: imap", "name: memos", 1), postgres.LoadDocuments(t), liveMail.entry, liveTable.entry,
-		filedEntry,
+		filedEntry, archiveEntry,
 	} {
 		configuration += "- " + strings.ReplaceAll(strings.TrimSpace(entry), "\n", "\n  ") + "\n"
 	}
@@ -73,4 +75,18 @@ func TestPageOnRealServers(t *testing.T) {
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
 	require.NoError(t, err)
+}
+
+// createArchiveDatabase returns the entry of a source with three rows, and a handler whose parameter available starts or ends its outage.
+func createArchiveDatabase(t *testing.T, postgres *testserver.Postgres) (entry string, _ http.HandlerFunc) {
+	t.Helper()
+	postgres.Execute(t, "CREATE DATABASE archive")
+	_, err := postgres.Connect(t, "archive").Exec(t.Context(),
+		"CREATE TABLE notes (id bigint PRIMARY KEY, title text); INSERT INTO notes SELECT n, 'kickback ' || n FROM generate_series(1, 3) AS n")
+	require.NoError(t, err)
+	entry = fmt.Sprintf("{name: archive, type: postgres, dsn: '%s', table: notes, id_column: id, fields: {title: {type: text}}}", postgres.FormatDSN("archive"))
+	return entry, func(_ http.ResponseWriter, request *http.Request) {
+		postgres.Execute(t, fmt.Sprintf("ALTER DATABASE archive ALLOW_CONNECTIONS %t", request.FormValue("available") == "true"))
+		postgres.Execute(t, "SELECT pg_terminate_backend(pid, 30000) FROM pg_stat_activity WHERE datname = 'archive'")
+	}
 }

@@ -1,12 +1,15 @@
 package query
 
 import (
+	"regexp"
 	"strings"
 	"unicode/utf8"
 )
 
+var idOperatorPattern = regexp.MustCompile(`^(?::[\s\pZ]*|[\s\pZ]*:?)(?:!?=+|<>|[<>]=?|[≠≤≥])|^[\s\pZ]*:`)
+
 // ReplaceIDValues returns text with replace(id), in quotes, for each id that it compares with the field id. It needs no
-// valid query, so it also serves a refused one. A pattern names no id, and stays as it is.
+// valid query, so it also serves a refused one. A pattern or a numeric bound names no id, and stays as it is.
 func ReplaceIDValues(text string, replace func(id string) string) string {
 	r := idReplacer{lexer: lexer{text: text}, replace: replace}
 	for r.skipSpace(); !r.isAtEnd(); r.skipSpace() {
@@ -54,12 +57,13 @@ func (r *idReplacer) acceptIDSelector() bool {
 	if !strings.EqualFold(name, "id") {
 		return false
 	}
-	hasColon := after.accept(":")
-	operator, hasComparison := after.acceptComparison()
-	if operator != OpEqual || !hasColon && !hasComparison {
+	// The parser refuses most of these operators, and a space after a colon. The refusal is audited.
+	operator := idOperatorPattern.FindString(after.getRest())
+	after.offset += len(operator)
+	after.skipSpace()
+	if isBound := strings.ContainsAny(operator, "<>≤≥") && !strings.Contains(operator, "<>"); operator == "" || isBound && formatNumber(after.peekWord()) != "" {
 		return false
 	}
-	after.skipSpace() // The parser refuses that space, and the refusal is audited.
 	r.lexer = after
 	return true
 }
@@ -107,8 +111,9 @@ func (r *idReplacer) replaceValue() bool {
 	id = id[:findListSeparator(id)]
 	if isQuote(r.peekCharacter()) {
 		var err error
-		if id, err = r.readQuoted(); err != nil {
-			return false
+		if id, err = r.readQuoted(); err != nil { // The rest of the text is the id.
+			_, quoteBytes := utf8.DecodeRuneInString(r.text[start:])
+			id, r.offset = r.text[start+quoteBytes:], len(r.text)
 		}
 	} else if r.offset += len(id); id == "" {
 		return false

@@ -25,8 +25,10 @@ var expectedByIDQuery = map[string]string{
 	`id:(a -b -"c" −(d) -5) id:-e`:         `id:("A" -"B" -"C" −("D") "-5") id:"-E"`,
 	`name:a,id:b size:1;id:c name:d*|id:e`: `name:a,id:"B" size:1;id:"C" name:d*|id:"E"`,
 	`id:a(1).txt`:                          `id:"A"(1).txt`,
-	`id>a id b`:                            `id>a id b`,
-	"id:(\"a\x01\" OR \"b":                 "id:(\"A\x01\" OR \"b",
+	`id>a id b`:                            `id>"A" id b`,
+	`id!=a id <> "b" id≠c id==(d) id! e`:   `id!="A" id <> "B" id≠"C" id==("D") id! e`,
+	`id>5 id:<=a id : b`:                   `id>5 id:<="A" id : "B"`,
+	"id:(\"a\x01\" OR \"b":                 "id:(\"A\x01\" OR \"B\"",
 }
 
 func TestReplaceIDValues(t *testing.T) {

@@ -238,7 +238,8 @@ class App {
   #search(overrides) {
     this.#pager.open({ ...this.#form.getRequest(), ...overrides });
     // The keys that move through the results work at once.
-    if (document.activeElement?.closest("#search-form, #welcome")) getElement("results", HTMLElement).focus();
+    if (document.activeElement?.closest("#search-form, #welcome"))
+      getElement("results", HTMLElement).focus({ preventScroll: true });
   }
 
   /**

@@ -96,3 +96,13 @@ test("on a phone, long tags fit and a notice leaves room for rows", async (conte
   const [notices, row] = [await getBox(user.page.locator("#notices")), await getBox(user.rows.first())];
   assert.ok(notices.y >= 0 && 640 - notices.bottom >= 4 * row.height, `the notices end at ${notices.bottom}`);
 });
+
+test("on a phone, a search leaves the query box in view", async (context) => {
+  const user = await openPage(context);
+  await user.page.setViewportSize({ width: 360, height: 640 });
+  for (const query of ["*", "time>2000-01-01", "nosuchword"]) {
+    await user.search(query);
+    await user.waitUntilLoaded();
+    assert.ok((await getBox(user.page.locator("#query"))).y >= 0, query);
+  }
+});

@@ -183,3 +183,20 @@ for (const trigger of ["a search", "the focus"]) {
     await user.waitForText("hot: 1 row");
   });
 }
+
+test("a tag that the browser's quota refuses is reported, and is stored once there is space", async (context) => {
+  const user = await openPage(context);
+  const session = await user.page.context().newCDPSession(user.page);
+  const { origin } = new URL(user.page.url());
+  // Chromium caches the free space at the first write.
+  await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+  await user.submitRequest({ query: "*", sources: ["mail"] });
+  await user.rows.first().click();
+  await user.clickButton("hot");
+  await user.waitForText("Tags are not saved");
+  await session.send("Storage.overrideQuotaForOrigin", { origin });
+  await user.clickButton("privileged");
+  await user.page.getByText("Tags are not saved").waitFor({ state: "detached" });
+  await reloadPage(user);
+  assert.equal(await user.page.locator(".row-tags").textContent(), "hot, privileged");
+});

@@ -10,7 +10,7 @@ const openPage = setUpBrowser(() => NODE_URL);
 
 /**
  * @param {import("node:test").TestContext} context
- * @param {"investigator" | "colleague" | "reviewer" | "clerk"} userName
+ * @param {"investigator" | "colleague" | "reviewer" | "clerk" | "analyst"} userName
  * @param {string} [url]
  */
 async function signIn(context, userName, url = NODE_URL) {
@@ -244,4 +244,25 @@ test("a conversation is read from every mailbox, and its tags belong to the user
     await user.waitForText(summary);
     await user.pressKeys("Escape");
   }
+});
+
+test("the outage of a database names it, and its rows follow once it is back", async (context) => {
+  const user = await signIn(context, "analyst");
+  await fetch(`${CONTROL_URL}/archive?available=false`, { method: "POST" });
+  await user.search("kickback");
+  await user.waitForText("archive could not be searched");
+  assert.equal(await user.rows.count(), 0);
+  await user.clickButton("Continue without it");
+  await user.waitForText("Only unavailable sources remain");
+  assert.deepEqual(await user.rows.locator(".source-label").allTextContents(), ["memos"]);
+
+  await fetch(`${CONTROL_URL}/archive?available=true`, { method: "POST" });
+  // The source's circuit breaker may still be open for the first attempts.
+  while (await user.page.getByRole("button", { name: "Retry" }).isVisible()) {
+    await user.clickButton("Retry");
+    await user.page.locator("body:not(.loading)").waitFor();
+  }
+  await user.waitForText("End of results");
+  const titles = await user.rows.locator(".row-title").allTextContents();
+  assert.deepEqual(titles.toSorted(), ["Grüße", "kickback 1", "kickback 2", "kickback 3"]);
 });

@@ -18,7 +18,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - By reading: ServiceNow's probe of the scope accepts a readable column whose condition the server ignores for lack of `query_match`.
 
 ### Queries
-- `person:` with a display name scans a MySQL table, and a PostgreSQL table without the indexes that `check` prints.
+- `person:` with a display name scans a MySQL table, and a PostgreSQL table without the indexes that `check` prints. That is [the cost of finding the name inside a value](bugs/query/person-misses-name-in-keyword.md), which no B-tree can do.
 - Under a gateway entry of 62fbb870, an alias misses display names until the entry is printed again.
 
 ### Exports and the web page
@@ -26,7 +26,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - By reading: a second walk does not know the type of a source behind a gateway. A catch-up therefore does not read its declared order again unless it has ranges or is unverified, and the web page's check only if it is unverified.
 - A kill while a repair publishes its manifest can need one more run.
 - `allow_incomplete` on the web page covers every source.
-- At 360 by 640 pixels, a search scrolls the query box out of view.
 - `download.py` has no lock on Windows.
 
 ### Limits and access
@@ -39,7 +38,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - Sources whose searched fields differ each bind the query, with no lease. A queued page counts 40 KiB however many sources it has.
 - Long OCR runs and long matching no longer name the source, but those searches were not seen to finish.
 - A reload, like a restart, can leave more database connections than `max_concurrency`.
-- The audit line of a refused query such as `id!=x` holds the id. A page's `row_offset` includes the rows of a source that the caller may not read.
 - `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` probably failed once at idle CPU priority. In 20 later runs its peak was 60 to 62 MiB of 64.
 
 ## Known at 62fbb870 and not closed
@@ -124,4 +122,4 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K97 | About 4% of random walks take over twice the requests of a sequential read. | Unchanged by the speed work. |
 | K98 | A copied session cookie works after sign-out until it expires, and a login code can be redeemed twice within two minutes. A disabled user keeps access for the session (15 minutes by default, up to 24 hours). | No fix exists, or an attempt failed. |
 | K99 | The first token key also admits peers, and an owner does not check grants, so that key reads every source. | Breaks no promise. |
-| K101 | `/metrics` needs no authentication and names the sources, as does an explanation for a caller without the grant. | `/metrics` is fixed; explanations still name sources. |
+| K101 | `/metrics` needs no authentication and names the sources, as does an explanation for a caller without the grant. | `/metrics` is fixed. Explanations still name sources, since a client needs the names to tell whether its export lacks a selected one. |

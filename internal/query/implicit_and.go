@@ -144,11 +144,7 @@ func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
 	if isScoped && run[0].isList() && commaCount > 0 {
 		boundaryCount++
 	}
-	maxBoundaryCount := maxListBoundaryCount
-	if first := run[0].terms[0]; hasTypedLines(run) && !first.isNegated && !isListedField(first.field) {
-		maxBoundaryCount = maxTypedBoundaryCount
-	}
-	isLong := boundaryCount-commaCount > maxBoundaryCount || countByBoundary[boundarySpace] > maxAddressSpaceCount
+	isLong := boundaryCount-commaCount > getMaxBoundaryCount(run) || countByBoundary[boundarySpace] > maxAddressSpaceCount
 	isScopedList := isScoped && boundaryCount > maxScopedBoundaryCount && !mayBeSeparateTerms(run, isOnOwnLine && boundaryCount == countByBoundary[boundaryLineBreak])
 	switch {
 	case p.isNewQuery && (isLong || isScopedList) && !isPassage(run, countByBoundary):
@@ -158,6 +154,14 @@ func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
 		p.notes = appendDistinct(p.notes, describeBoundary(left, right))
 	}
 	return nil
+}
+
+// getMaxBoundaryCount returns the number of line breaks above which run is refused.
+func getMaxBoundaryCount(run []conjunct) int {
+	if first := run[0].terms[0]; hasTypedLines(run) && !first.isNegated && !isListedField(first.field) {
+		return maxTypedBoundaryCount
+	}
+	return maxListBoundaryCount
 }
 
 // isBrokenList reports whether one boundary suffices to refuse a query: it lies in a list of addresses, or among the values of a

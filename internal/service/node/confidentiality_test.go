@@ -3,6 +3,7 @@ package node_test
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/service/audit"
 	"github.com/fedsearch/fedsearch/internal/service/auth/authtest"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 func (p *process) signInAs(provider *authtest.Provider, group string) {
@@ -76,6 +78,21 @@ func TestExplanationHasNoFigureOfAForbiddenSource(t *testing.T) {
 	assert.Zero(t, last.Summary.Sources[0].RowsScanned)
 }
 
+func TestPageOfAColleaguesTokenHasNoFigureOfAForbiddenSource(t *testing.T) {
+	knownbug.Run(t, "row_offset counts the rows of mail", func(t *testing.T) {
+		provider, source := authtest.StartProvider(t), startMockSource(t, 100)
+		node := newProcess(t, formatOIDC(provider, "grants: {legal: ['*'], support: [tickets]}")+
+			"sources:\n"+source.formatEntry("mail")+source.formatEntry("tickets")).start()
+		node.signInAs(provider, "legal")
+		first := node.mustFetchPage(firstPage)
+		forbiddenRowCount := len(slices.DeleteFunc(slices.Clone(first.Rows), func(row api.Row) bool { return row.Source != "mail" }))
+		require.Positive(t, forbiddenRowCount)
+		node.signInAs(provider, "support")
+		next := node.mustFetchPage(api.SearchRequest{PageToken: first.NextPageToken, DropSources: []string{"mail"}})
+		assert.LessOrEqual(t, next.RowOffset, int64(len(first.Rows)-forbiddenRowCount), "row_offset counts the rows of mail")
+	})
+}
+
 func TestAuditLogHoldsNoIDOfAQuery(t *testing.T) {
 	t.Parallel()
 	node := newProcess(t, authNone+"audit_log: audit.log\nsources:\n"+startMockSource(t, 10).formatEntry("mail")).start()
@@ -83,6 +100,7 @@ func TestAuditLogHoldsNoIDOfAQuery(t *testing.T) {
 	for _, path := range []string{"/v1/search", "/v1/export", "/v1/count", "/v1/explain"} {
 		assert.Equal(t, http.StatusOK, node.mustSend(path, api.SearchRequest{Query: `id:("` + id + `" OR 7)`}).status)
 		assert.Equal(t, http.StatusBadRequest, node.mustSend(path, api.SearchRequest{Query: `id:"` + id + "\" OR \x01"}).status)
+		assert.Equal(t, http.StatusBadRequest, node.mustSend(path, api.SearchRequest{Query: `id!="` + id}).status)
 	}
 	assert.Equal(t, http.StatusOK, node.mustSend("/v1/count", api.SearchRequest{Query: `id:"` + id + `"`, Terms: []string{`ID:"` + id + `"`}}).status)
 	assert.NotContains(t, node.readFile("audit.log"), "Weiss")

@@ -65,7 +65,9 @@ test("the term report names every invalid line, and saves the table of the comma
   await user.page.getByLabel("Divide by").selectOption("custodian");
   writeFileSync(join(directory, "terms.txt"), await terms.inputValue());
   const expected = await runCommand("count", "--terms", "terms.txt", "--by", "custodian", "--csv", "*");
-  assert.equal((await user.saveFile("Save the table")).text, expected);
+  // The two counts may run in different seconds.
+  const replaceTime = (/** @type {string} */ table) => table.replace(/"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ"\r/, "TIME\r");
+  assert.equal(replaceTime((await user.saveFile("Save the table")).text), replaceTime(expected));
   await user.page.getByRole("row", { name: "kickback bob" }).getByRole("button").click();
   await user.waitForText("1 row in total");
 });

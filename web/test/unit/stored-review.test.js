@@ -134,8 +134,12 @@ test("a row that both a ledger of 62fbb870 and a later one have counts once", as
   const review = await openReview(new FakeLogStore(), SESSION);
   review.recordRows([{ ...review.ledger.identifyRow(ROWS[0]), row: ROWS[0] }]);
   await review.loadFile(new File([readSample("ledger.json.txt")], "a.json"));
-  assert.deepEqual(runPass(review, ROWS), [0, 0, 0]);
-  await expectKnownBug("the row counts twice", async (message) =>
+  await expectKnownBug("the row counts twice before it is read again", async (message) =>
     assert.ok(review.countRows() === ROWS.length, message),
   );
+  assert.deepEqual(runPass(review, ROWS), [0, 0, 0]);
+  assert.equal(review.countRows(), ROWS.length);
+  await review.synchronize();
+  const reopened = await openReview(/** @type {FakeLogStore} */ (review.store), SESSION);
+  assert.deepEqual([reopened.countRows(), runPass(reopened, ROWS.slice(1))], [ROWS.length, [0, 1, 0]]);
 });

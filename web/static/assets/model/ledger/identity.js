@@ -5,7 +5,7 @@ import { hashText } from "../sha256.js";
 import { CONTENT_WORD, FLAG_BIT_COUNT, FLAGS_WORD, HEADER_WORD, UID_VALIDITY_WORD } from "./entry-table.js";
 
 export const FLAG_HAS_MESSAGE_ID = 1;
-/** The former id of a moved mail. It is never reported as gone. */
+/** The former id of a moved mail, or the second entry of a row that two salts describe. It is never reported as gone. */
 export const FLAG_MOVED_AWAY = 2;
 /** The row was first shown with may_repeat, so a page with that mark may be the only one that has it. */
 export const FLAG_FIRST_SHOWN_MARKED = 4;

@@ -210,6 +210,23 @@ export class Ledger {
   }
 
   /**
+   * Makes a row that the ledger has under several salts count once, and returns the entries that no longer count.
+   * @param {Identity} identity
+   * @returns {Identity[]}
+   */
+  retireDuplicates(identity) {
+    if (this.legacySalts.size === 0) return [];
+    const { source } = identity;
+    const isCounted = (/** @type {Uint32Array} */ stored) => !(stored[FLAGS_WORD] & (FLAG_MOVED_AWAY | FLAG_SHARES_ID));
+    const [, ...duplicates] = listEntries(identity).flatMap((entry) =>
+      this.#findEntries({ source, entry }).filter(isCounted).slice(0, 1),
+    );
+    for (const stored of duplicates) stored[FLAGS_WORD] |= FLAG_MOVED_AWAY;
+    this.movedCount += duplicates.length;
+    return duplicates.map((entry) => ({ source, entry }));
+  }
+
+  /**
    * Marks one unseen row with the id of identity as seen in the pass, and reports whether there is one.
    * @param {Identity} identity A row that may be the edit of a known one.
    */

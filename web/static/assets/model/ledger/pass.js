@@ -63,6 +63,7 @@ export class Pass {
         else this.#holdEdit(found);
       }
     }
+    this.#review.retireDuplicates(knownRows);
     const pairs = ledger.pairWithUnseenRows(newRows.filter(isMail));
     for (const found of newRows) (pairs.has(found) ? this.heldRows : this.foundRows).push(found);
     return knownRows;

@@ -126,6 +126,16 @@ export class Review {
       return this.ledger.addRow(shown, flags);
     });
     if (added.length > 0) void this.storeBatches(this.ledger.buildBatches(added));
+    this.retireDuplicates(shownRows);
+  }
+
+  /**
+   * Only a row itself shows that an entry of version 0.7.0 and another one describe it.
+   * @param {Identity[]} identities
+   */
+  retireDuplicates(identities) {
+    const retired = identities.flatMap((identity) => this.ledger.retireDuplicates(identity));
+    if (retired.length > 0) void this.storeBatches(this.ledger.buildBatches(retired));
   }
 
   /** @param {Batch[]} batches */

@@ -237,12 +237,14 @@ func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder
 	}
 	sums := position.progress.sums
 	point := sums.detectPointMapping(folders).computePoint(position.folderKey)
-	if finished != nil {
+	switch {
+	case finished != nil:
 		sums = sums.addTerm(point, uint64(finished.lastUID))
-	} else if hash != 0 && !hasChangedKey(folders, position.folderKey) {
+	case hasChangedKey(folders, position.folderKey):
+	case hash != 0:
 		sums = sums.addTerm(point, uint64(position.uid))
 		position.progress.sums = sums
-	} else if position.uid > 0 && !hasChangedKey(folders, position.folderKey) {
+	case position.uid > 0:
 		position.progress.markRemainder() // The folder may have got another UIDVALIDITY.
 	}
 	next, following, err := findNextFolder(position, finished, folders)

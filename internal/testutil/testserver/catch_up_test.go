@@ -310,7 +310,7 @@ func turnTwice(t *testing.T, server *client.Client, pageSize, secondPageSize int
 	return previous, second
 }
 
-func TestCatchUpDeliversACopyThatMovesAcrossATurnAndSixteenCopies(t *testing.T) {
+func TestCatchUpRepeatsNoCopyThatMovesAcrossATurnAndSixteenCopies(t *testing.T) {
 	runOnMail(t, "*", func(a mailAccount) {
 		var messages []string
 		for _, subject := range formatSubjects("mail", 17) {
@@ -326,9 +326,12 @@ func TestCatchUpDeliversACopyThatMovesAcrossATurnAndSixteenCopies(t *testing.T) 
 		}
 		reviewed.subjects = listSubjects(a.T, first.Rows)
 		a.transferMessage("c", 17, "a", false)
-		reviewed.readPage(api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(100)})
+		page := reviewed.readPage(api.SearchRequest{PageToken: first.NextPageToken, PageSize: new(100)})
+		assert.ElementsMatch(a, formatSubjects("mail", 17), listSubjects(a.T, page.Rows))
+		assert.False(a, slices.ContainsFunc(page.Rows, func(row api.Row) bool { return !row.MayRepeat }), "a copy lacks may_repeat")
+		reviewed.subjects = nil
 		reviewed.catchUp()
-		assert.ElementsMatch(a, formatSubjects("mail", 17), reviewed.subjects)
+		assert.Empty(a, reviewed.subjects)
 	})
 }
 

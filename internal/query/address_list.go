@@ -96,7 +96,7 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 			separator = ",\n" // noteExcludedPair finds it in the text of a token.
 		}
 		values := strings.Join(listValues(text, list, entries, keepsBrackets(before, classes[:bounds[0]])), separator)
-		hasChangedReading = hasChangedReading || sign != "" || strings.ContainsAny(values, typographicDashes)
+		hasChangedReading = hasChangedReading || sign != "" && !startsWithQuote(text, list[0]) || strings.ContainsAny(values, typographicDashes)
 		if after := (lexer{text, end}); !isDelimiter(after.peekCharacter()) {
 			values += " "
 		}

@@ -20,6 +20,12 @@ func findListSign(before []listToken, first listToken) string {
 
 func isMinus(sign string) bool { return len([]rune(sign)) == 1 && strings.Contains(minusSigns, sign) }
 
+// startsWithQuote is true for a token whose sign version 0.7.0 has applied to the whole list too.
+func startsWithQuote(text string, token listToken) bool {
+	rest := lexer{text, token.start}
+	return isQuote(rest.peekCharacter())
+}
+
 // isAddressPair reports whether list is two addresses without names, on consecutive lines.
 func isAddressPair(text string, list []listToken) bool {
 	return len(list) == 3 && isAnyClass(list[0].class, "AM") && isAnyClass(list[2].class, "AM") &&
@@ -29,7 +35,7 @@ func isAddressPair(text string, list []listToken) bool {
 // isExclusionAboveAddress reports whether list is a pair whose minus starts a line, as in a query with one term on each line.
 func isExclusionAboveAddress(text string, before, list []listToken) bool {
 	return isMinus(findListSign(before, list[0])) && isAddressPair(text, list) && list[0].class == classAddress && list[2].class == classAddress &&
-		strings.ContainsAny(text[list[1].start:list[1].end], "\r\n") && (len(before) == 1 || before[len(before)-2].class == classLineBreakOrTab)
+		!startsWithQuote(text, list[0]) && strings.ContainsAny(text[list[1].start:list[1].end], "\r\n") && (len(before) == 1 || before[len(before)-2].class == classLineBreakOrTab)
 }
 
 // noteExcludedPair adds a note if terms, the operand of a minus that has just been parsed, are two addresses on consecutive lines.

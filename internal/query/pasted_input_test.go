@@ -17,6 +17,7 @@ func TestPastedColumnIsAList(t *testing.T) {
 		"invoice –@a\r\n@b\r\n":                               "invoice -(@a OR @b)",
 		"invoice -<@a>\n<@b>":                                 "invoice -(@a OR @b)",
 		"invoice -\"@a\"\n\"@b\"":                             "invoice -(@a OR @b)",
+		"-\"@a\"\n\"@b\"":                                     "-(@a OR @b)",
 		"invoice NOT @a\n@b":                                  "invoice -(@a OR @b)",
 		"invoice -@x.example\n@y.example":                     "invoice -(@x.example OR @y.example)",
 		"invoice -Dana Weiss <dana@x.example>; Bob <@b>":      "invoice -(dana@x.example OR @b)",
@@ -37,7 +38,7 @@ func TestPastedColumnIsAList(t *testing.T) {
 		assert.Equal(t, parsed.Bind(mailSchema), stored.Bind(mailSchema), typed)
 		assert.True(t, IsStoredAs(typed, parsed.GetText()), typed)
 		assert.Equal(t, parsed.ListNotes(), stored.ListNotes(), typed)
-		if isExcludedPair := strings.HasPrefix(expected, "invoice -(") && strings.Count(typed, "@") == 2 && strings.Contains(typed, "\n"); isExcludedPair && !strings.Contains(typed, "NOT") {
+		if isExcludedPair := strings.Contains(expected, "-(") && strings.Count(typed, "@") == 2 && strings.Contains(typed, "\n"); isExcludedPair && !strings.Contains(typed, "NOT") {
 			assert.Len(t, parsed.ListNotes(), 1, typed)
 		} else {
 			assert.Empty(t, parsed.ListNotes(), typed)

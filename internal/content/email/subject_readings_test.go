@@ -3,6 +3,7 @@ package email
 import (
 	"encoding/base64"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -14,6 +15,16 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
+
+// escapePattern finds the escapes that a column lacks the readings of. TestEscapeInAColumnIsAPossibleMatch shows that.
+var escapePattern = regexp.MustCompile(`[%=][0-9A-F]{2}|\\`)
+
+func matchColumn(t *testing.T, term, text string) bool {
+	parsed, err := query.Parse(term)
+	require.NoError(t, err)
+	row := record.Record{Members: []record.Member{{Name: []byte("column"), Value: record.AppendString(nil, text)}}}
+	return match.Compile(parsed.Bind(query.Schema{{Name: "column", Type: query.Text, Traits: query.TraitMarkup}})).Match(&row)
+}
 
 func TestSameTextGivesTheSameHitsInASubjectABodyAndAFile(t *testing.T) {
 	pieces := []string{
@@ -46,6 +57,9 @@ func TestSameTextGivesTheSameHitsInASubjectABodyAndAFile(t *testing.T) {
 			}
 			require.Equal(t, resultByField["file"], resultByField[FieldText], "%s on the body %q", term, text)
 			require.Equal(t, resultByField["file"], resultByField[FieldSubject], "%s on the subject %q", term, subject)
+			if !escapePattern.MatchString(text) {
+				require.Equal(t, resultByField["file"] != match.No, matchColumn(t, term, text), "%s on the column %q", term, text)
+			}
 			if resultByField["file"] == match.Possible {
 				possibleCount++
 			}

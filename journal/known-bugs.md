@@ -22,7 +22,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - Under a gateway entry of 62fbb870, an alias misses display names until the entry is printed again.
 
 ### Exports and the web page
-- By reading: the Go client's `CatchUp` and the web page's check take the served version of a withheld row for an edit, and do not deliver it.
 - By reading: a second walk does not know the type of a source behind a gateway. A catch-up therefore does not read its declared order again unless it has ranges or is unverified, and the web page's check only if it is unverified.
 - A kill while a repair publishes its manifest can need one more run.
 - `allow_incomplete` on the web page covers every source.

@@ -3,7 +3,7 @@
 Independent tests found the same two causes again and again in the clients: a second path that derives again what the first knew, and completeness as the default. `e2e/outputs` now tests both.
 
 The test of omission found [the attachments](../export/production-never-repairs-attachments.md), [the tagged exports](../export/review-keeps-a-passing-fault.md) and [the page of a proxy](../s3/page-of-a-proxy-saved-as-original.md).
-The test of parity found no difference in its default 13 queries. Two are intended: a count does not report withheld content that its query does not read, and a catch-up does not know the unread rows of a source that it could not check.
+The test of parity found no difference in 35 queries. Two are intended: a count does not report withheld content that its query does not read, and a catch-up does not know the unread rows of a source that it could not check.
 
 Each of these mutations failed a test with the default seed:
 

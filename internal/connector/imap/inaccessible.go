@@ -95,14 +95,30 @@ func (o *operation) findRefusal() *refusal {
 	return &refusal{owner: o.mailbox, folderNames: names, parts: slices.Compact(parts)}
 }
 
-// hasOnlyMissingFolder reports whether s holds the last UIDs of folders and one further term, so that none of folders has
-// grown. The sums of one term are a geometric sequence. At consecutive points, those of several terms can be one too.
-func (s powerSums) hasOnlyMissingFolder(folders []folder) bool {
-	points := s.detectPointMapping(folders)
+// subtractFolders returns s without its offset and the last UIDs of folders.
+func (s powerSums) subtractFolders(folders []folder, points pointMapping) powerSums {
 	s = points.removeOffset(s)
 	for index := range folders {
 		s = s.addTerm(points.computePoint(folders[index].key), modulus-uint64(folders[index].lastUID)%modulus)
 	}
+	return s
+}
+
+// hasMissingFolderBesideGrowth is hasOnlyMissingFolder if one of folders has grown. Too few sums are then left to end the walk on.
+func (s powerSums) hasMissingFolderBesideGrowth(folders []folder) bool {
+	points := s.detectPointMapping(folders)
+	s = s.subtractFolders(folders, points)
+	return slices.ContainsFunc(folders, func(grown folder) bool {
+		rest := s.eliminatePoint(points.computePoint(grown.key))
+		return rest[0] != 0 && rest[0]*rest[2]%modulus == rest[1]*rest[1]%modulus
+	})
+}
+
+// hasOnlyMissingFolder reports whether s holds the last UIDs of folders and one further term, so that none of folders has
+// grown. The sums of one term are a geometric sequence. At consecutive points, those of several terms can be one too.
+func (s powerSums) hasOnlyMissingFolder(folders []folder) bool {
+	points := s.detectPointMapping(folders)
+	s = s.subtractFolders(folders, points)
 	isGeometric := s[0]*s[2]%modulus == s[1]*s[1]%modulus && s[1]*s[3]%modulus == s[2]*s[2]%modulus
 	// A term above half of the modulus is negative, which is the growth of a folder.
 	return points.isScrambled && isGeometric && s[0] > 0 && s[0] < modulus/2 && s[1] != 0

@@ -263,10 +263,7 @@ func (s powerSums) hasFolderKey(key uint32, finished []folder, points pointMappi
 	if key == 0 {
 		return false
 	}
-	s = points.removeOffset(s)
-	for index := range finished {
-		s = s.addTerm(points.computePoint(finished[index].key), modulus-uint64(finished[index].lastUID)%modulus)
-	}
+	s = s.subtractFolders(finished, points)
 	point := points.computePoint(key)
 	isOnlyTerm := func(sums powerSums) bool {
 		remainder := sums.eliminatePoint(point)

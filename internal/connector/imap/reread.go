@@ -1,6 +1,9 @@
 package imap
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // rereadScope says which folders of its mailbox an interleave is reading for the second time. Their rows have MayRepeat.
 //
@@ -61,7 +64,7 @@ func (s powerSums) hasCopiedFolder(folders []folder, points pointMapping) bool {
 // recoverWalk returns the reply to a request whose cursor cannot be continued exactly, for the reason cause.
 func (w *folderWalk) recoverWalk(cause error) (page, error) {
 	switch {
-	case !w.layout.fitsRereadScope():
+	case !w.layout.fitsRereadScope(), errors.Is(cause, errRefusalsChanged):
 		return page{}, cause
 	case w.after.progress.reread == rereadsMailbox:
 		return w.appendRefusal(page{}, &refusal{owner: w.mailbox, parts: []string{"folder: " + causeMoved}})

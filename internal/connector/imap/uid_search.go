@@ -229,7 +229,8 @@ func (w *folderWalk) leaveFolder(plan *searchPlan, finished *folder, folders []f
 // pass then continues there if it has opened again.
 func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder, folders []folder) (uidPosition, *folder, error) {
 	var hash uint32
-	if refused := w.findRefusal(); refused != nil {
+	refused := w.findRefusal()
+	if refused != nil {
 		hash = uint32(refused.computeHash())
 	}
 	if position.folderKey == 0 {
@@ -255,7 +256,11 @@ func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder
 		return next, nil, nil
 	}
 	position.progress.removals -= hash
-	return findNextFolder(position, finished, folders)
+	next, following, err = findNextFolder(position, finished, folders)
+	if errors.Is(err, errMessagesMoved) && !refused.isCausedBySettings() && sums.hasMissingFolderBesideGrowth(folders) {
+		err = errRefusalsChanged // The walk continues exactly once that folder opens again, whereas a second reading would lack it.
+	}
+	return next, following, err
 }
 
 // guessUIDs returns the messages that the first segment of guess is likely to match: those that the cursor lists,

@@ -79,7 +79,11 @@ func TestRefusalThatEndsAmongCopiesIsNoticed(t *testing.T) {
 					api.SearchRequest{Query: "*", Order: order, PageSize: &pageSize})
 				require.NoError(t, w.readPages(t, 1, true))
 				require.Equal(t, pageSize-1, slices.Index(w.rows, "copy1"), "expected the page to end at a first copy")
-				require.ErrorContains(t, w.readPages(t, 10, false), "refuses other folders or mailboxes", w.rows)
+				reopened := *w
+				reopened.rows = nil
+				require.NoError(t, reopened.readPages(t, 10, false))
+				remainder := map[api.Order]string{api.OrderOldest: "B2 copy2 copy2", api.OrderNewest: "B1 copy0 copy0 B0"}[order]
+				assert.Equal(t, "<nil> <nil> folder: not served during a part of this search copy1 copy1 "+remainder, strings.Join(reopened.rows, " "))
 				require.NoError(t, w.readPages(t, 10, true))
 				assert.ElementsMatch(t, []string{"copy0", "copy0", "copy1", "copy1", "copy2", "copy2", refusalRowOfB}, w.rows)
 			})

@@ -35,7 +35,7 @@ These figures are from `BenchmarkMailScan/plain` with 76,000 messages and 4 gate
 | The same with a `MaxLimit` of 16,384 | 84 | 0.95 |
 | The same with a `MaxLimit` of 32,768 | 89 | 0.94 |
 | With a `MaxLimit` of 4,096, and `maildir_very_dirty_syncs = yes` on the server | 95, 95 | 0.95, 0.96 |
-| With a `MaxScanLimit` of 16,384, and 42 for its parent | 74 | 1.02 |
+| With a `MaxScanLimit` of 16,384, alternating with 39 and 42 without it | 70, 74, 75 | 1.04, 0.98, 0.99 |
 
 - **Keeping the folder open between the batches of a scan** was not built. A rotation between two batches would reset the index again.
 - **A larger `MaxLimit`** was not adopted. Stored gateway entries hold it as `max_limit`, the merge plans with it for every server, and a reply of large messages would take up to eight times as long.

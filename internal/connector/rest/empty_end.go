@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -38,15 +39,19 @@ func (c *connector) readPastHiddenRows(ctx context.Context, sent call) (*page, e
 	if (c.usesPlaceholder(placeholderOffset) || c.Paging.Type == pagingPage) && !c.Response.MaxResults.isReached(widened.offset) {
 		probes = append(probes, &page{sent: widened})
 	}
+	failures := make([]error, len(probes)) // The failure of one probe must not cancel the other, which may have rows.
 	err = runConcurrently(c.limitEndProbe(ctx), len(probes), probes, func(ctx context.Context, probe *page) error {
-		return ignoreRejection(c.fillPage(ctx, probe))
+		failures[slices.Index(probes, probe)] = ignoreRejection(c.fillPage(ctx, probe))
+		return nil
 	})
 	index := slices.IndexFunc(probes, hasItems)
-	switch {
+	switch err = cmp.Or(err, cmp.Or(failures...)); {
 	case index < 0:
 		return read, absorbProbeFailure(ctx, source.PageRequest{IsUnverified: sent.isUnverified}, err)
-	case err != nil || probes[index].sent.offset == sent.offset:
-		return probes[index], err
+	case probes[index].sent.offset == sent.offset:
+		return probes[index], nil
+	case err != nil:
+		return nil, err
 	}
 	if index > 0 {
 		read = probes[index-1]

@@ -173,3 +173,17 @@ func TestTieThatPassesTheAnchorOfARangeCursorIsNotSkipped(t *testing.T) {
 	_, err = opened.FetchPage(t.Context(), request, func(*source.Row) error { return nil })
 	require.True(t, httpsource.HasCode(err, api.SourceCursorExpired), "error: %v", err)
 }
+
+func TestFailedRequestBeyondTheEndHidesNoRowAfterHiddenOnes(t *testing.T) {
+	t.Parallel()
+	mock := newHidingAPI(12, 1, 20, hideIDRange(6, 10))
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		reply := mock.serve(writer, request).(object)
+		if readInteger(request, "offset") > reply["total"].(int) {
+			writer.WriteHeader(http.StatusInternalServerError)
+		}
+		return reply
+	})
+	node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, formatEmptyPageEntry("keyset", true)})
+	newPageReader(api.OrderInterleave, 5).requireAllRows(t, node, mock.listVisibleIDs())
+}

@@ -33,6 +33,11 @@ type CountReport struct {
 // Count counts all matches of a query or of a token's walk, or continues from a checkpoint. It calls emit on admission, with
 // each checkpoint, and with the result. If sources failed, it emits a last checkpoint and then fails with their names.
 func (e *Engine) Count(ctx context.Context, caller Caller, request *api.SearchRequest, emit func(*CountReport) error) error {
+	ctx, caller, err := e.beginRequest(ctx, caller, request)
+	if err != nil {
+		return err
+	}
+	defer caller.memory.release()
 	current, progress, err := e.openCount(caller, *request)
 	if err != nil {
 		return err

@@ -53,6 +53,8 @@ type Caller struct {
 	Rank uint64
 	// endedSources names the sources that an export had read to their end before the caller lost their grants. They count as retired.
 	endedSources []string
+	// memory is set by beginRequest.
+	memory *requestMemory
 }
 
 func (c Caller) canRead(sourceName string) bool { return c.CanRead == nil || c.CanRead(sourceName) }
@@ -146,18 +148,16 @@ func (e *Engine) ListStaleSources() []string { return e.directory.ListStaleNames
 
 // Search returns one page. The caller releases it.
 func (e *Engine) Search(ctx context.Context, caller Caller, request *api.SearchRequest) (*Page, error) {
-	ctx, planning, err := e.limiter.BeginPlanning(ctx, caller.ID, len(e.sources))
-	if errors.Is(err, limiter.ErrOverloaded) {
-		return nil, newOverloadedProblem()
-	} else if err != nil {
+	ctx, caller, err := e.beginRequest(ctx, caller, request)
+	if err != nil {
 		return nil, err
 	}
-	defer planning.End()
+	defer caller.memory.release()
 	current, err := e.openWalk(caller, request)
 	if err != nil {
 		return nil, err
 	}
-	current.planning = planning
+	current.planning = caller.memory.planning
 	isBackward := current.token.State.IsBackward
 	page, err := current.search(ctx, request.AllowIncomplete)
 	if isBackward {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -37,11 +38,19 @@ func (e *Explanation) Release() { e.lease.Release() }
 
 // Explain says, for each source, whether and how a query or a token searches it.
 func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.ExplainRequest) (*Explanation, error) {
+	ctx, caller, err := e.beginRequest(ctx, caller, &request.SearchRequest)
+	if err != nil {
+		return nil, err
+	}
+	defer caller.memory.release()
 	current, err := e.openWalk(caller, &request.SearchRequest)
 	if err != nil {
 		return nil, err
 	}
 	if err := e.requireAnyGrant(caller); err != nil { // The query of a token holds the identifiers of its people.
+		return nil, err
+	}
+	if err := current.checkExplanationSize(); err != nil {
 		return nil, err
 	}
 	lease, err := current.admitExplanation(ctx)
@@ -67,6 +76,23 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	return &Explanation{lease: lease, Explanation: api.Explanation{
 		Query: walkPlan.QueryText, Order: current.token.GetUserOrder(), Terms: append([]api.Term{}, walkPlan.Query.ListTerms()...), Sources: sources,
 	}}, nil
+}
+
+// checkExplanationSize refuses an explanation that can never fit, before it is built.
+func (w *openedWalk) checkExplanationSize() error {
+	var byteCount int64
+	for index, bound := range w.sources {
+		if bound == nil || w.checkSource(index) != nil {
+			continue
+		}
+		definition := w.token.Plan.Define(index, bound.Connector)
+		byteCount += explanationMemoryFactor * int64(len(definition.Pushed.String())+len(definition.Residual.String()))
+		if memory := w.engine.limiter; byteCount > memory.GetMaxRequestBytes() {
+			return api.NewProblem(api.CodeInvalidRequest, "%s: select fewer sources",
+				memory.DescribeExcess(fmt.Sprintf("the explanation of the first %d sources", index+1), byteCount))
+		}
+	}
+	return nil
 }
 
 // admitExplanation expects each source's filter to repeat the query once for each field that it reads.

@@ -50,11 +50,17 @@ func (j *exportJob) isCheckpointDue() bool {
 // While a page is delayed, Export emits heartbeats, from another goroutine but never during another call.
 // If sources failed, Export delivers the rows of the others and then fails with their names.
 func (e *Engine) Export(ctx context.Context, caller Caller, request *api.SearchRequest, emit func(*Page) error) error {
+	ctx, caller, err := e.beginRequest(ctx, caller, request)
+	if err != nil {
+		return err
+	}
+	defer caller.memory.release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	caller, request = e.keepEndedSources(caller, *request)
 	job := &exportJob{request: request, emit: emit, cancel: cancel}
 	current, err := job.openWalk(e, caller)
+	caller.memory.planning.End() // A client that reads slowly must not hold it.
 	for err == nil && current.token.State.IsBackward {
 		current, err = job.emitPreviousPage(ctx, current)
 	}

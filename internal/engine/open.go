@@ -146,6 +146,9 @@ func (w *openedWalk) createToken(request *api.SearchRequest) (*token.Token, erro
 	if err != nil {
 		return nil, err
 	}
+	if err := w.caller.memory.admitNewQuery(parsed, inputs, e.sourcesByName); err != nil {
+		return nil, err
+	}
 	walkPlan := plan.BuildParsed(parsed, cmp.Or(request.Order, api.OrderInterleave), inputs, request.ReadMode == api.ReadModeSequential)
 	walkPlan.HasAllSources = request.Sources == nil
 	skipped := listSkipped(walkPlan)
@@ -311,7 +314,7 @@ func (w *openedWalk) open() (err error) {
 	if w.token.Bookmark != nil {
 		w.text = w.token.Bookmark.StartText
 	}
-	return nil
+	return w.caller.memory.admitPlan(w.token.Plan)
 }
 
 func newCheckpointProblem() *api.Problem {

@@ -3,9 +3,15 @@ package query
 // Bind returns q as a filter over schema, with constants folded. A term is false if schema does not declare its
 // field, or declares it with a type that the term does not suit.
 func (q *Query) Bind(schema Schema) Filter {
-	filter := q.newBinder(schema).bindNode(q.root)
+	return q.bindWithIdentifiers(schema, new(identifierCache))
+}
+
+func (q *Query) bindWithIdentifiers(schema Schema, identifiers *identifierCache) Filter {
+	b := q.newBinder(schema)
+	b.identifiers = identifiers
+	filter := b.bindNode(q.root)
 	if q.listedTerms != nil && filter.Kind != KindFalse {
-		return And(filter, q.bindTermList(schema))
+		return And(filter, q.bindTermList(schema, identifiers))
 	}
 	return filter
 }
@@ -22,6 +28,8 @@ type binder struct {
 	// sourceName and identifiersByName are those of the Query.
 	sourceName        string
 	identifiersByName map[string][]string
+	// identifiers may be nil.
+	identifiers *identifierCache
 	// predicates is the current allocation block. A full block is replaced, never grown, so pointers stay valid.
 	predicates []Predicate
 	blockSize  int

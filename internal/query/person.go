@@ -97,9 +97,7 @@ func isCustodian(field Field) bool {
 func (b *binder) bindPerson(person *term) Filter {
 	var operands []Filter
 	for _, identifier := range b.identifiersByName[person.text] {
-		value := &term{selector: selector{field: person.field, operator: OpEqual}, literal: parseLiteral(identifier, false)}
-		value.grammar, value.ignoresAccents = person.grammar, person.ignoresAccents
-		value.addReadings(newQuotedValue(identifier))
+		value := b.identifiers.getTerm(identifierKey{identifier, person.field, person.grammar, person.ignoresAccents})
 		for _, field := range b.schema {
 			if field.IsParticipant() || isCustodian(field) {
 				operands = append(operands, b.bindIdentifier(field, value))
@@ -107,6 +105,32 @@ func (b *binder) bindPerson(person *term) Filter {
 		}
 	}
 	return combine(KindOr, operands...)
+}
+
+// identifierCache holds the parsed identifiers of people, since a list can name one person in thousands of terms.
+type identifierCache struct{ termByKey map[identifierKey]*term }
+
+type identifierKey struct {
+	text, field    string
+	grammar        Grammar
+	ignoresAccents bool
+}
+
+// getTerm returns the term of key. c may be nil.
+func (c *identifierCache) getTerm(key identifierKey) *term {
+	if c != nil && c.termByKey[key] != nil {
+		return c.termByKey[key]
+	}
+	parsed := &term{selector: selector{field: key.field, operator: OpEqual}, literal: parseLiteral(key.text, false)}
+	parsed.grammar, parsed.ignoresAccents = key.grammar, key.ignoresAccents
+	parsed.addReadings(newQuotedValue(key.text))
+	if c != nil {
+		if c.termByKey == nil {
+			c.termByKey = map[identifierKey]*term{}
+		}
+		c.termByKey[key] = parsed
+	}
+	return parsed
 }
 
 func newQuotedValue(text string) value { return value{text: text, isQuoted: true} }

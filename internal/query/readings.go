@@ -31,6 +31,8 @@ type readings struct {
 	// proximity is set, and replaces the literal, for a term such as a NEAR/5 b. operands lists its terms.
 	proximity *Pattern
 	operands  []*term
+	// regexInstructionCount is the size of the program of regex.
+	regexInstructionCount int
 	// sequence is set if texts lacks some combinations of the spellings of a phrase's amounts. It matches all of them.
 	sequence *Pattern
 	// regex is set, and replaces the literal, for regex("a.*b").

@@ -16,22 +16,30 @@ const (
 
 // ParseRegex parses the Value of an OpRegex predicate. The result ignores letter case and is simplified.
 func ParseRegex(pattern string) (*syntax.Regexp, error) {
+	parsed, _, err := parseAndMeasureRegex(pattern)
+	return parsed, err
+}
+
+func parseAndMeasureRegex(pattern string) (_ *syntax.Regexp, instructionCount int, _ error) {
 	if len(pattern) > MaxPatternBytes {
-		return nil, fmt.Errorf("it exceeds the limit of %d bytes", MaxPatternBytes)
+		return nil, 0, fmt.Errorf("it exceeds the limit of %d bytes", MaxPatternBytes)
 	}
 	parsed, err := syntax.Parse(pattern, syntax.Perl|syntax.FoldCase)
 	if syntaxError, isSyntaxError := errors.AsType[*syntax.Error](err); isSyntaxError {
-		return nil, fmt.Errorf("%s: %s", syntaxError.Code, syntaxError.Expr)
+		return nil, 0, fmt.Errorf("%s: %s", syntaxError.Code, syntaxError.Expr)
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	parsed = parsed.Simplify()
 	program, err := syntax.Compile(parsed)
-	if err == nil && len(program.Inst) > maxRegexInstructionCount {
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(program.Inst) > maxRegexInstructionCount {
 		err = fmt.Errorf("its repetitions expand to more than %d instructions", maxRegexInstructionCount)
 	}
-	return parsed, err
+	return parsed, len(program.Inst), err
 }
 
 // acceptRegexOpener consumes regex( and the space after it, if a quote follows.
@@ -87,7 +95,7 @@ func (p *parser) parseRegex(current scope, start int) (node, error) {
 		return node{}, err
 	}
 	p.skipSpace()
-	_, patternErr := ParseRegex(pattern)
+	_, instructionCount, patternErr := parseAndMeasureRegex(pattern)
 	switch p.termCount++; {
 	case !p.accept(")"):
 		return node{}, p.fail(p.offset, `missing ) after the pattern; write \" for a quote in it`)
@@ -102,7 +110,7 @@ func (p *parser) parseRegex(current scope, start int) (node, error) {
 	}
 	parsed := &term{selector: current.selector, valueOffset: start, isNegated: current.isNegated}
 	parsed.literal = literal{text: formatRegex(pattern), hasWord: true, wildcardIndex: -1}
-	parsed.regex, parsed.grammar = pattern, p.grammar
+	parsed.regex, parsed.regexInstructionCount, parsed.grammar = pattern, instructionCount, p.grammar
 	p.terms = append(p.terms, parsed)
 	p.markBuiltinName(parsed)
 	return node{kind: KindPredicate, term: parsed}, nil

@@ -46,17 +46,3 @@ func (s *Serialized) Parse() (*Query, error) {
 	}
 	return parsed.WithTerms(terms), nil
 }
-
-// EstimateFilterBytes returns about the Filter.EstimateJSONBytes of q once it is bound to fieldCount fields, without binding it.
-func (q *Query) EstimateFilterBytes(fieldCount int) int {
-	const termBytes = 100
-	termCount := q.termCount
-	for _, identifiers := range q.identifiersByName {
-		termCount += len(identifiers)
-	}
-	byteCount := (termCount*termBytes + len(q.text)) * fieldCount
-	for _, listed := range q.listedTerms {
-		byteCount += listed.EstimateFilterBytes(fieldCount)
-	}
-	return byteCount
-}

@@ -40,13 +40,13 @@ func (q *Query) iterateAllTerms() iter.Seq[*term] {
 	}
 }
 
-func (q *Query) bindTermList(schema Schema) Filter {
+func (q *Query) bindTermList(schema Schema, identifiers *identifierCache) Filter {
 	children := []Filter{{Kind: KindFalse}}
 	if index := slices.IndexFunc(schema, isCustodian); index >= 0 {
 		children[0] = NewFilter(Predicate{Field: schema[index].Name, Type: Keyword, Operator: OpPrefix, Superset: &Filter{}})
 	}
 	for _, listed := range q.listedTerms {
-		children = append(children, listed.ForSource(q.sourceName).Bind(schema))
+		children = append(children, listed.ForSource(q.sourceName).bindWithIdentifiers(schema, identifiers))
 	}
 	return newTermList(children)
 }

@@ -6,8 +6,10 @@ import "github.com/fedsearch/fedsearch/internal/base/fairqueue"
 type class struct {
 	capacity int64
 	// used counts the bytes of leases, and queued those that waiters ask for.
-	used, queued               int64
-	leaseCount, maxWaiterCount int
+	used, queued int64
+	leaseCount   int
+	// planBytes is the memory that the waiters hold already.
+	planBytes, maxPlanBytes int64
 	// accounts holds every account with a lease or a waiter.
 	accounts map[string]*account
 	waiters  fairqueue.Queue[*waiter]
@@ -28,6 +30,7 @@ type waiter struct {
 	done       chan struct{}
 	entry      *fairqueue.Entry[*waiter]
 	isAdmitted bool
+	planBytes  int64
 }
 
 func (c *class) acquireAccount(id string) *account {
@@ -58,8 +61,9 @@ func (c *class) enqueue(pending *waiter) {
 	owner := pending.lease.account
 	pending.entry = c.waiters.Push(owner.id, pending)
 	c.queued += pending.lease.granted
+	c.planBytes += pending.planBytes
 	owner.queued += pending.lease.granted
-	for c.queued > 2*c.capacity || c.waiters.Len() > c.maxWaiterCount {
+	for c.queued > 2*c.capacity || c.planBytes > c.maxPlanBytes && c.waiters.Len() > 1 {
 		c.refuse(c.selectWaiterToRefuse())
 	}
 }
@@ -67,7 +71,7 @@ func (c *class) enqueue(pending *waiter) {
 // isNearlyFull reports whether the queue has no space for another waiter of average size.
 func (c *class) isNearlyFull() bool {
 	waiterCount := c.waiters.Len()
-	return waiterCount > 0 && (waiterCount >= c.maxWaiterCount || c.queued+c.queued/int64(waiterCount) > 2*c.capacity)
+	return waiterCount > 0 && (c.planBytes+c.planBytes/int64(waiterCount) > c.maxPlanBytes || c.queued+c.queued/int64(waiterCount) > 2*c.capacity)
 }
 
 // selectWaiterToRefuse returns the newest waiter of the account that holds and asks for the most. Among equals that
@@ -88,6 +92,7 @@ func (c *class) dequeue(pending *waiter) bool {
 	wasQueued := pending.entry.Remove()
 	if wasQueued {
 		c.queued -= pending.lease.granted
+		c.planBytes -= pending.planBytes
 		pending.lease.account.queued -= pending.lease.granted
 	}
 	return wasQueued

@@ -82,7 +82,7 @@ func (l *Lease) fitsHardLimit(byteCount int64) bool {
 		l.refusedSize = l.granted + byteCount
 		return false
 	}
-	return l.limiter.getUsed()+byteCount <= l.limiter.hardLimit || l.limiter.fitsMinimumShare(l, byteCount)
+	return l.limiter.getUsed()+byteCount <= l.limiter.getHardLimit(l) || l.limiter.fitsMinimumShare(l, byteCount)
 }
 
 // canSpeculate reports whether speculation may add byteCount bytes. Admission fills the budget to its capacity, so

@@ -31,6 +31,8 @@ const (
 	minimumSharePercent = 2
 	// bulkPercent bounds scans and exports together, so that cheap pages always find space.
 	bulkPercent = 28
+	// They leave at least the capacity divided by cheapReserveDivisor.
+	cheapReserveDivisor = 8
 	// exportPercent bounds exports, so that scans always find space. They divide exportReadAheadPercent, and the
 	// rest is for the replies that they wait for.
 	exportPercent          = 22
@@ -39,7 +41,7 @@ const (
 	// bulkBytesPerCore bounds the bulk class on a node with few cores. It amounts to a scan backlog of a fraction of
 	// a second, so that admitted scans finish long before source_timeout.
 	bulkBytesPerCore = 64 << 20
-	// queuePercent bounds what the queued pages of each class hold, at PageOverheadBytes each.
+	// queuePercent bounds what the plans of the queued pages of each class hold.
 	queuePercent = 6
 
 	// PageOverheadBytes is what a page holds before it has sent a request: its plan, two states and a token.
@@ -62,6 +64,8 @@ const (
 	Bulk
 	// Export leases last for a whole export.
 	Export
+	// Query leases hold the bound filters of a long query, beside the lease of its page, export or count.
+	Query
 	classCount
 )
 
@@ -74,7 +78,9 @@ type Limiter struct {
 	mutex               sync.Mutex
 	capacity, hardLimit int64
 	sample              processSample
-	classes             [classCount]class
+	// shortfallBytes is the part of livePercent for which the runtime's limit has no space.
+	shortfallBytes int64
+	classes        [classCount]class
 }
 
 // New returns the limiter of a process that may use memoryLimit bytes.
@@ -83,7 +89,7 @@ func New(memoryLimit int64, registerer prometheus.Registerer) *Limiter {
 	limiter.planning = newPlanningPool(limiter.getShare(planningPercent))
 	limiter.maxBulkCapacity = min(limiter.getShare(bulkPercent), int64(runtime.GOMAXPROCS(0))*bulkBytesPerCore)
 	for pageClass := range classCount {
-		limiter.classes[pageClass] = class{maxWaiterCount: int(limiter.getShare(queuePercent) / PageOverheadBytes), accounts: map[string]*account{}}
+		limiter.classes[pageClass] = class{maxPlanBytes: limiter.getShare(queuePercent), accounts: map[string]*account{}}
 	}
 	limiter.setCapacity(limiter.getShare(capacityPercent))
 	limiter.sample.capacity = limiter.capacity
@@ -93,14 +99,48 @@ func New(memoryLimit int64, registerer prometheus.Registerer) *Limiter {
 
 func (l *Limiter) getShare(percent int64) int64 { return l.memoryLimit * percent / 100 }
 
+// getLiveShare is getShare, less its part of shortfallBytes.
+func (l *Limiter) getLiveShare(percent int64) int64 {
+	return l.getShare(percent) - l.shortfallBytes*percent/livePercent
+}
+
 func (l *Limiter) setCapacity(capacity int64) {
-	l.capacity, l.hardLimit = capacity, capacity+l.getShare(hardLimitPercent-capacityPercent)
+	l.capacity, l.hardLimit = capacity, capacity+l.getLiveShare(hardLimitPercent-capacityPercent)
 	l.classes[Cheap].capacity, l.classes[Export].capacity = capacity, capacity*exportPercent/capacityPercent
-	l.classes[Bulk].capacity = min(capacity*bulkPercent/capacityPercent, l.maxBulkCapacity)
+	l.classes[Bulk].capacity = min(l.getIdleBulkCapacity(), l.maxBulkCapacity)
+	l.classes[Query].capacity = capacity * queryPercent / capacityPercent
+}
+
+// getIdleBulkCapacity returns the bound on scans and exports while there is no cheap page. When connections have lowered the capacity,
+// the bound falls last, or a node that only scans would leave over a third of what remains unused.
+func (l *Limiter) getIdleBulkCapacity() int64 {
+	return min(l.getShare(bulkPercent), l.capacity-l.capacity/cheapReserveDivisor)
+}
+
+// getBulkCapacity returns the bound on scans and exports. It leaves the cheap pages twice what they hold and ask for, up to their share.
+func (l *Limiter) getBulkCapacity() int64 {
+	cheap := &l.classes[Cheap]
+	spareBytes := l.capacity - l.capacity/cheapReserveDivisor - 2*(cheap.used+cheap.queued)
+	return max(l.capacity*bulkPercent/capacityPercent, min(l.getShare(bulkPercent), spareBytes))
 }
 
 func (l *Limiter) getUsed() int64 {
-	return l.classes[Cheap].used + l.classes[Bulk].used + l.classes[Export].used
+	return l.classes[Cheap].used + l.classes[Bulk].used + l.classes[Export].used + l.classes[Query].used
+}
+
+// getHardLimit lets a request that is alone exceed the runtime's limit, because the largest file and the longest query follow from memory_limit.
+func (l *Limiter) getHardLimit(lease *Lease) int64 {
+	if l.shortfallBytes == 0 {
+		return l.hardLimit
+	}
+	otherCount := l.classes[Cheap].leaseCount + l.classes[Bulk].leaseCount + l.classes[Export].leaseCount
+	if lease.admitted > 0 && lease.class != Query {
+		otherCount--
+	}
+	if otherCount > 0 {
+		return l.hardLimit
+	}
+	return min(l.hardLimit+l.shortfallBytes*(livePercent+hardLimitPercent-capacityPercent)/livePercent, l.getShare(hardLimitPercent))
 }
 
 // hasWaiters leaves out exports, which wait for each other and not for what pages could give up.
@@ -109,10 +149,10 @@ func (l *Limiter) hasWaiters() bool { return l.classes[Cheap].queued+l.classes[B
 // getFreeBytes returns the bytes that pageClass can add without exceeding any capacity. It is negative if one is exceeded.
 func (l *Limiter) getFreeBytes(pageClass Class) int64 {
 	freeBytes := min(l.capacity-l.getUsed(), l.classes[pageClass].capacity-l.classes[pageClass].used)
-	if pageClass == Cheap {
+	if pageClass == Cheap || pageClass == Query {
 		return freeBytes
 	}
-	return min(freeBytes, l.capacity*bulkPercent/capacityPercent-l.classes[Bulk].used-l.classes[Export].used)
+	return min(freeBytes, l.getBulkCapacity()-l.classes[Bulk].used-l.classes[Export].used)
 }
 
 // canAdmit lets a page whose account would hold less than half of the average use part of the headroom. Accounts
@@ -120,8 +160,8 @@ func (l *Limiter) getFreeBytes(pageClass Class) int64 {
 // kept idle for that case.
 func (l *Limiter) canAdmit(lease *Lease) bool {
 	var reserveBytes int64
-	if lease.class != Export && 2*(lease.account.used+lease.granted)*l.countAccounts() < l.getUsed() {
-		reserveBytes = l.getShare(reservePercent)
+	if lease.class <= Bulk && 2*(lease.account.used+lease.granted)*l.countAccounts() < l.getUsed() {
+		reserveBytes = l.getLiveShare(reservePercent)
 	}
 	return lease.granted <= l.getFreeBytes(lease.class)+reserveBytes || l.fitsMinimumShare(lease, lease.granted)
 }
@@ -177,7 +217,7 @@ func (l *Limiter) Admit(ctx context.Context, accountID string, pageClass Class, 
 		endPlanning(ctx)
 		return &pending.lease, nil
 	}
-	pending.done = make(chan struct{})
+	pending.done, pending.planBytes = make(chan struct{}), getPlanBytes(ctx)
 	queue.enqueue(pending)
 	l.admitWaiters()
 	l.mutex.Unlock()
@@ -220,7 +260,7 @@ func (l *Limiter) withdraw(pending *waiter) {
 func (l *Limiter) admitWaiters() {
 	for pageClass := Bulk; pageClass < classCount; pageClass++ {
 		if queue := &l.classes[pageClass]; queue.leaseCount == 0 && queue.queued > 0 {
-			if next := queue.selectWaiterToAdmit(); l.getUsed()+next.lease.granted <= l.hardLimit {
+			if next := queue.selectWaiterToAdmit(); l.getUsed()+next.lease.granted <= l.getHardLimit(&next.lease) {
 				queue.admit(next)
 			}
 		}

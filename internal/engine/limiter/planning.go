@@ -16,6 +16,8 @@ const (
 	planningPercent = 4
 	// minPlanningCount pages may always plan at once, however many sources there are.
 	minPlanningCount = 64
+	// A query takes up to parsedQueryFactor times its text, and about minParsingCount may always be parsed at once.
+	parsedQueryFactor, minParsingCount = 100, 8
 	// SourceOverheadBytes is the memory of one source's plan, two states and worker in a page that is not admitted yet.
 	SourceOverheadBytes = 2 << 10
 )
@@ -28,6 +30,23 @@ type Planning struct {
 	pool      *planningPool
 	caller    *planningCaller
 	byteCount atomic.Int64
+	// planBytes is what the page holds while it is queued.
+	planBytes atomic.Int64
+}
+
+// EstimatePlanBytes returns the memory of a page over sourceCount sources that is not admitted yet.
+func EstimatePlanBytes(sourceCount int) int64 {
+	return PageOverheadBytes + int64(sourceCount)*SourceOverheadBytes
+}
+
+// SetSourceCount records the number of sources that the plan turns out to have.
+func (p *Planning) SetSourceCount(sourceCount int) { p.planBytes.Store(EstimatePlanBytes(sourceCount)) }
+
+func getPlanBytes(ctx context.Context) int64 {
+	if planning, isPlanning := ctx.Value(planningKey{}).(*Planning); isPlanning {
+		return max(planning.planBytes.Load(), PageOverheadBytes)
+	}
+	return PageOverheadBytes
 }
 
 // planningPool holds the memory of all Plannings. One caller gets at most half of it, so its queue does not delay the others.
@@ -69,11 +88,11 @@ func (p *planningPool) releaseCaller(caller *planningCaller) {
 	}
 }
 
-// BeginPlanning waits for at most MaxWait until a page over sourceCount sources may plan. The first call of Admit with the
+// BeginPlanning waits for at most MaxWait until a page over sourceCount sources may parse a query of queryBytes and plan. The first call of Admit with the
 // returned context ends the Planning. A page that waits for a source before that must call End first.
-func (l *Limiter) BeginPlanning(ctx context.Context, callerID string, sourceCount int) (context.Context, *Planning, error) {
+func (l *Limiter) BeginPlanning(ctx context.Context, callerID string, sourceCount, queryBytes int) (context.Context, *Planning, error) {
 	pool, deadline := l.planning, time.Now().Add(MaxWait)
-	byteCount := min(PageOverheadBytes+int64(sourceCount)*SourceOverheadBytes, pool.capacity/minPlanningCount)
+	byteCount := min(EstimatePlanBytes(sourceCount), pool.capacity/minPlanningCount) + min(int64(queryBytes)*parsedQueryFactor, pool.capacity/minParsingCount)
 	planning := &Planning{pool: pool, caller: pool.retainCaller(callerID)}
 	err := l.acquirePlanningBytes(ctx, planning.caller.bytes, byteCount, deadline)
 	if err == nil {

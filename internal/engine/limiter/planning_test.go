@@ -11,7 +11,7 @@ func TestQueuedOrAdmittedPageLetsAnotherPlan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := New(testMemoryLimit, nil)
 		for range 10 * minPlanningCount {
-			ctx, _, err := limiter.BeginPlanning(t.Context(), "a", 1000)
+			ctx, _, err := limiter.BeginPlanning(t.Context(), "a", 1000, 0)
 			require.NoError(t, err)
 			queue(ctx, limiter, "a", Bulk, 1)
 		}

@@ -10,6 +10,8 @@ const (
 	// livePercent is the share of memory_limit that live memory may reach. Above about two thirds the garbage
 	// collector runs without pause, pages slow down, more of them pile up, and the node never recovers.
 	livePercent = 56
+	// runtimeLivePercent is that share of the runtime's limit. It is the lower one where the executable takes much of memory_limit.
+	runtimeLivePercent = 70
 	// minCapacityPercent keeps a node serving whatever else holds its memory.
 	minCapacityPercent = 10
 	// criticalLivePercent is the share of live memory above which the capacity falls without smoothing.
@@ -29,6 +31,8 @@ type processSample struct {
 // connections of clients and to sources, which number thousands exactly when the node is short of memory.
 // It is measured after each garbage collection, so it also corrects the estimates of the leases.
 func (l *Limiter) TrackProcess(ctx context.Context) {
+	_, runtimeLimit := readRuntimeMemory()
+	l.setRuntimeLimit(runtimeLimit)
 	// The cleanup of an unreachable object runs after the next collection. Polling would wake an idle node.
 	runtime.AddCleanup(new(*byte), func(ctx context.Context) {
 		samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
@@ -40,15 +44,30 @@ func (l *Limiter) TrackProcess(ctx context.Context) {
 	}, ctx)
 }
 
+// setRuntimeLimit sets shortfallBytes.
+func (l *Limiter) setRuntimeLimit(runtimeLimit int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	shortfallBytes := max(l.getShare(livePercent)-runtimeLimit/100*runtimeLivePercent, 0)
+	if l.shortfallBytes = shortfallBytes; l.capacity > l.getMaxCapacity() {
+		l.setCapacity(l.getMaxCapacity())
+		l.sample.capacity = l.capacity
+	}
+}
+
+func (l *Limiter) getMaxCapacity() int64 {
+	return max(l.getShare(capacityPercent)-l.shortfallBytes, l.getShare(minCapacityPercent))
+}
+
 func (l *Limiter) adjustCapacity(liveBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	available := l.getShare(livePercent) - (liveBytes - l.getUsed())
-	if liveBytes > l.getShare(criticalLivePercent) {
+	available := l.getShare(livePercent) - l.shortfallBytes - (liveBytes - l.getUsed())
+	if liveBytes > l.getShare(criticalLivePercent)-l.shortfallBytes {
 		l.sample.capacity = min(l.sample.capacity, available)
 	}
 	// Memory that pages freed during the collection still counted as live, so one sample moves only halfway.
-	l.setCapacity(min(max((l.sample.capacity+available)/2, l.getShare(minCapacityPercent)), l.getShare(capacityPercent)))
+	l.setCapacity(min(max((l.sample.capacity+available)/2, l.getShare(minCapacityPercent)), l.getMaxCapacity()))
 	l.sample = processSample{goroutineCount: runtime.NumGoroutine(), capacity: l.capacity, spareBytes: max(available-l.capacity, 0)}
 	l.admitWaiters()
 }

@@ -20,6 +20,13 @@ func NewUsage(lease *Lease, usedBytes int64) *Usage {
 	return &Usage{lease: lease, usedBytes: usedBytes, leasedBytes: lease.GetSize()}
 }
 
+// GetUsedBytes returns the part of the lease that is in use.
+func (u *Usage) GetUsedBytes() int64 {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.usedBytes
+}
+
 // Reserve accounts for byteCount bytes that the holder of the lease waits for. It returns ErrOverloaded if the lease cannot grow.
 func (u *Usage) Reserve(byteCount int64) error {
 	u.mutex.Lock()

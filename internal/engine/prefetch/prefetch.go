@@ -67,9 +67,10 @@ type Prefetcher struct {
 	// slowestLatency is the greatest typical latency of the sources that the first forecast asked.
 	slowestLatency time.Duration
 
-	// lease and usage are nil until Admit.
-	lease *limiter.Lease
-	usage *limiter.Usage
+	// lease, usage and filterGate are nil until Admit.
+	lease      *limiter.Lease
+	usage      *limiter.Usage
+	filterGate *limiter.FilterGate
 
 	// mutex guards the fields below and the queues of the workers.
 	mutex sync.Mutex
@@ -166,7 +167,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	accountID := limiter.FormatAccountID(p.options.CallerID, p.options.SourceNames)
 	if len(unmeasured) > 0 {
 		// Without a lease, a node that has just started would let any number of pages wait.
-		waitingLease, err := p.options.Limiter.Admit(p.ctx, accountID, limiter.Cheap, limiter.PageOverheadBytes+int64(p.options.SourceCount)*limiter.SourceOverheadBytes)
+		waitingLease, err := p.options.Limiter.Admit(p.ctx, accountID, limiter.Cheap, limiter.EstimatePlanBytes(p.options.SourceCount))
 		if err != nil {
 			return nil, err
 		}
@@ -174,6 +175,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 		waitingLease.Release()
 		total, filterBytes, _ = p.estimateFirstDemands()
 	}
+	filterBytes = min(filterBytes, p.options.Limiter.GetMaxFilterBytes())
 	pageClass := limiter.Cheap
 	heldBytes := min(total.heldBytes, maxPageSpeculationBytes)
 	if p.options.IsExport {
@@ -192,6 +194,7 @@ func (p *Prefetcher) Admit(extraBytes int64) (*limiter.Usage, error) {
 	}
 	p.lease = lease
 	p.usage = limiter.NewUsage(lease, limiter.PageOverheadBytes)
+	p.filterGate = limiter.NewFilterGate(p.usage)
 	for _, current := range p.demanded {
 		current.openStream()
 		current.startDirectly()

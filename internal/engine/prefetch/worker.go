@@ -43,6 +43,8 @@ type worker struct {
 	remote *site.Reader
 	// needed is closed when the merge first waits for this source.
 	needed chan struct{}
+	// filterBytes is Definition.EstimateFilterBytes.
+	filterBytes int64
 	// stepDemand belongs to the step in progress.
 	stepDemand iterator.Demand
 
@@ -102,7 +104,8 @@ func (w *worker) openStream() {
 		w.ctx = profile.WithSource(prefetcher.ctx, names[w.index])
 	}
 	if w.failure == nil { // Each request encodes the filter, so its memory stays reserved.
-		w.failure = prefetcher.usage.Reserve(w.Definition.EstimateFilterBytes())
+		w.filterBytes = w.Definition.EstimateFilterBytes()
+		w.failure = prefetcher.filterGate.AddStream(w.filterBytes)
 	}
 	switch {
 	case w.failure != nil:
@@ -359,12 +362,17 @@ func (w *worker) StartRequest(ctx context.Context, request stream.Request, task 
 	class := w.class
 	isFollowUp := w.finished.rowCount > 0
 	prefetcher.mutex.Unlock()
-	w.Policy.Start(ctx, scheduler.Call{
+	call := scheduler.Call{
 		Caller: prefetcher.options.CallerID, Class: class, IsFollowUp: isFollowUp, Needed: w.needed,
 		Sequence: request.Sequence, ExpectedBytes: request.RowCount * int(w.RowSize.GetBytes()),
 		AllowIncomplete: prefetcher.options.AllowIncomplete, HasTimedOut: w.HasTimedOut,
 		Slack: max(prefetcher.slowestLatency-w.Policy.GetLatency(), 0),
-	}, task)
+	}
+	if w.filterBytes > 0 {
+		go w.startGatedRequest(ctx, call, task)
+		return
+	}
+	w.Policy.Start(ctx, call, task)
 }
 
 // RecordReply implements stream.Starter.

@@ -37,6 +37,9 @@ const (
 	// MatchOverheadBytes is the memory that a match takes besides its content.
 	MatchOverheadBytes = 128
 
+	// A reply whose limit exceeds maxFirstRowCapacity starts with shortRowCapacity, then gets usualRowCapacity, and doubles from there.
+	shortRowCapacity, maxFirstRowCapacity, usualRowCapacity = 16, 128, 1024
+
 	reservationStep = 64 << 10
 	maxChunkBytes   = 8 << 10
 	// maxExpectedTextBytes bounds what is allocated ahead for the id and the cursor of each remaining row.
@@ -104,6 +107,7 @@ func (d *Definition) collectReply(ctx context.Context, account Account, read *it
 		account.Release(c.reservedBytes)
 		return nil, err
 	}
+	c.trimCapacity()
 	c.reply.MeanRowBytes = c.scannedBytes / max(len(c.reply.Rows), 1)
 	return &c.reply, nil
 }
@@ -283,12 +287,23 @@ func (c *collector) copyFields(row *source.Row) []byte {
 	return slices.Clip(c.chunk[start:])
 }
 
-// allocate is called at the first row, so that a waiting request holds nothing.
+// allocate is called when a row finds no capacity, so that a waiting request holds nothing, and a short reply little.
 func (c *collector) allocate() {
-	limit := c.read.Limit
-	c.reply.Rows = make([]iterator.ScannedRow, 0, limit)
+	rowCount := len(c.reply.Rows)
+	capacity := min(c.read.Limit, max(2*rowCount, usualRowCapacity))
+	if rowCount == 0 && capacity > maxFirstRowCapacity {
+		capacity = shortRowCapacity
+	}
+	c.reply.Rows = append(make([]iterator.ScannedRow, 0, capacity), c.reply.Rows...)
 	if c.matcher == nil && !c.read.OmitsMatches {
-		c.reply.Matches = make([]iterator.Match, 0, limit)
+		c.reply.Matches = append(make([]iterator.Match, 0, capacity), c.reply.Matches...)
+	}
+}
+
+// trimCapacity frees the capacity of a short reply, which no lease covers.
+func (c *collector) trimCapacity() {
+	if rowCount := len(c.reply.Rows); cap(c.reply.Rows) > max(2*rowCount, maxFirstRowCapacity) {
+		c.reply.Rows, c.reply.Matches = slices.Clone(c.reply.Rows), slices.Clone(c.reply.Matches)
 	}
 }
 
@@ -296,7 +311,7 @@ func (c *collector) allocate() {
 func (c *collector) copyText(text []byte, rowBytes int) string {
 	if c.text.Cap()-c.text.Len() < len(text) {
 		c.text.Reset()
-		c.text.Grow(len(text) + (c.read.Limit-len(c.reply.Rows))*min(rowBytes+1, maxExpectedTextBytes))
+		c.text.Grow(len(text) + (cap(c.reply.Rows)-len(c.reply.Rows))*min(rowBytes+1, maxExpectedTextBytes))
 	}
 	start := c.text.Len()
 	c.text.Write(text)
@@ -305,7 +320,7 @@ func (c *collector) copyText(text []byte, rowBytes int) string {
 
 func (c *collector) addScannedRow(row *source.Row, isMatch bool) error {
 	definition, reply := c.definition, &c.reply
-	if reply.Rows == nil {
+	if len(reply.Rows) == cap(reply.Rows) {
 		c.allocate()
 	}
 	id, textBytes := row.ID, len(row.ID)+len(row.Cursor)

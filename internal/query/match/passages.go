@@ -54,6 +54,8 @@ type fieldPredicates struct {
 	predicates []query.Filter
 	// regexIndexes lists the predicates that are a query.OpRegex.
 	regexIndexes []int
+	// regexes keeps their programs in regexCache.
+	regexes []*regex
 	// regexSlots is the program.slots of their search in whole values.
 	regexSlots chan struct{}
 
@@ -73,6 +75,7 @@ func selectPredicates(field string, filter query.Filter, includesNegated bool) *
 		for index, leaf := range selected.predicates {
 			if leaf.Predicate.Operator == query.OpRegex {
 				selected.regexIndexes = append(selected.regexIndexes, index)
+				selected.regexes = append(selected.regexes, getRegex(leaf.Predicate.Value))
 			}
 		}
 		return selected

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"unicode"
 	"unicode/utf8"
+	"weak"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -20,7 +21,7 @@ import (
 const (
 	// maxPossibleRegexWordCount is the longest match through another reading that is sure to be found across two windows.
 	maxPossibleRegexWordCount = 100
-	maxCachedRegexCount       = 1024
+	minCachedRegexCount       = 1024
 	// maxUninterruptedRegexCost covers every text for which package regexp can use its faster, backtracking matcher.
 	maxUninterruptedRegexCost = sliceCost
 )
@@ -36,20 +37,29 @@ type regex struct {
 	minLength int
 }
 
-// regexCache spares a compilation for each row, since connectors compile a filter for each long text.
+// regexCache lets the matchers of a search share an expression, which takes up to 200 KB. It keeps none alive, since only the
+// lease of a request covers that memory.
 var regexCache struct {
 	sync.Mutex
-	regexByPattern map[string]*regex
+	regexByPattern map[string]weak.Pointer[regex]
+	// maxCount is the size at which the entries of collected expressions are removed.
+	maxCount int
 }
 
 func getRegex(pattern string) *regex {
 	regexCache.Lock()
 	defer regexCache.Unlock()
-	if cached := regexCache.regexByPattern[pattern]; cached != nil {
+	if cached := regexCache.regexByPattern[pattern].Value(); cached != nil {
 		return cached
 	}
-	if regexCache.regexByPattern == nil || len(regexCache.regexByPattern) == maxCachedRegexCount {
-		regexCache.regexByPattern = map[string]*regex{}
+	if regexCache.regexByPattern == nil || len(regexCache.regexByPattern) >= regexCache.maxCount {
+		remaining := map[string]weak.Pointer[regex]{}
+		for known, pointer := range regexCache.regexByPattern {
+			if pointer.Value() != nil {
+				remaining[known] = pointer
+			}
+		}
+		regexCache.regexByPattern, regexCache.maxCount = remaining, max(2*len(remaining), minCachedRegexCount)
 	}
 	// The parser and the decoder of filters have validated pattern.
 	parsed, _ := query.ParseRegex(pattern)
@@ -59,7 +69,7 @@ func getRegex(pattern string) *regex {
 		literal: []byte(findRequiredLiteral(parsed)), minLength: computeMinLength(parsed),
 	}
 	compiled.buildAlphabet()
-	regexCache.regexByPattern[pattern] = compiled
+	regexCache.regexByPattern[strings.Clone(pattern)] = weak.Make(compiled)
 	return compiled
 }
 

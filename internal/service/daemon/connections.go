@@ -47,7 +47,7 @@ type idleConnection struct {
 // newConnectionTable derives the limits from those of the process. TuneGarbageCollector must have run.
 func newConnectionTable() *connectionTable {
 	descriptorLimit, memoryLimit := int64(GetDescriptorLimit()), debug.SetMemoryLimit(-1)
-	descriptorCount, connectionBytes := descriptorLimit/4*3, max(memoryLimit-reservedBytes, memoryLimit/4)
+	descriptorCount, connectionBytes := descriptorLimit/4*3, max(memoryLimit-reservedBytes, memoryLimit/2)
 	return &connectionTable{
 		softLimit:           int(min(descriptorLimit/2, connectionBytes/memoryPerConnection)),
 		hardLimit:           int(min(descriptorCount, connectionBytes/memoryPerBusyConnection)),

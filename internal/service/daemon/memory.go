@@ -6,7 +6,10 @@ import (
 )
 
 // executableBytes estimates the resident pages of the binary, which the Go runtime's limit does not count.
-const executableBytes = 28 << 20
+const executableBytes = 32 << 20
+
+// minSpareBytes is what a process allocates during a collection, however small its heap is.
+const minSpareBytes = 10 << 20
 
 // garbagePercent lets the heap grow to five times the live heap.
 const garbagePercent = 400
@@ -23,8 +26,8 @@ func TuneGarbageCollector(memoryLimit int64) {
 	}
 }
 
-// computeRuntimeLimit leaves a sixteenth of memoryLimit for allocations made while a collection is running.
-// The result stays above the share that live memory may reach.
+// computeRuntimeLimit leaves a sixteenth of memoryLimit, and at least minSpareBytes, for allocations made while a collection is running.
+// The limiter keeps live memory below the result.
 func computeRuntimeLimit(memoryLimit int64) int64 {
-	return max(memoryLimit*5/8, memoryLimit-memoryLimit/16-executableBytes)
+	return max(memoryLimit*3/8, memoryLimit-max(memoryLimit/16, minSpareBytes)-executableBytes)
 }

@@ -56,12 +56,13 @@ type Settings struct {
 
 // Fleet is one node's view of its peers. It is safe for concurrent use.
 type Fleet struct {
-	options  Options
-	endpoint *link.Endpoint
-	metrics  *metrics
-	memory   memoryBudget
-	latency  latencyMonitor
-	view     atomic.Pointer[view]
+	options     Options
+	endpoint    *link.Endpoint
+	metrics     *metrics
+	memory      memoryBudget
+	longFilters longFilters
+	latency     latencyMonitor
+	view        atomic.Pointer[view]
 	// exchangeCount counts the requests of other nodes in flight, but for votes.
 	exchangeCount atomic.Int64
 	// New reads are declined once isDraining is true, and new requests for permits once isClosing is.
@@ -92,6 +93,7 @@ type settingsDigest [sha256.Size / 2]byte
 func New(options Options) *Fleet {
 	f := &Fleet{options: options}
 	f.memory.setCapacity(options.MemoryLimit * memoryPercent / 100)
+	f.longFilters.setCapacity(f.memory.capacity / 4)
 	f.metrics = newMetrics(options.Registerer, &f.memory)
 	f.endpoint = link.NewEndpoint(f.serveExchange, options.Logger)
 	f.view.Store(&view{})

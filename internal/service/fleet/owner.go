@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fedsearch/fedsearch/internal/base/structcodec"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -25,8 +24,14 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 		}
 	}()
 	var received request
-	if _, err := structcodec.Decode(exchange.Request[len(s.digest):], &received); err != nil {
+	shared, err := s.fleet.longFilters.decodeRequest(ctx, exchange.Request[len(s.digest):], &received, &s.fleet.memory)
+	if err != nil {
 		return err
+	}
+	requestBytes, getMatcher := decodedFilterFactor*len(exchange.Request), plan.CompileOnce(received.Operation.Page.Residual)
+	if shared != nil {
+		defer s.fleet.longFilters.releaseResidual(shared)
+		requestBytes, getMatcher = requestBytes-(decodedFilterFactor-1)*len(shared.encoding), shared.getMatcher
 	}
 	// A vote never waits, so a node without free memory gives it too.
 	if received.Operation.Kind == operationRequestVote {
@@ -35,7 +40,7 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 	}
 	memory := memoryAccount{budget: &s.fleet.memory}
 	defer memory.releaseAll()
-	if err := memory.Reserve(exchangeBytes + 4*len(exchange.Request)); err != nil {
+	if err := memory.Reserve(exchangeBytes + requestBytes); err != nil {
 		return err
 	}
 	call := received.Call
@@ -64,7 +69,7 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 		if !asked.IsRelayed {
 			s.hasServed.Store(true)
 		}
-		return (&rowReply{source: s, exchange: exchange, operation: asked}).serve(ctx, call)
+		return (&rowReply{source: s, exchange: exchange, operation: asked, getMatcher: getMatcher}).serve(ctx, call)
 	}
 }
 
@@ -101,7 +106,6 @@ type attempt struct {
 
 func (r *rowReply) serve(ctx context.Context, call scheduler.Call) error {
 	s := r.source
-	r.getMatcher = plan.CompileOnce(r.operation.Page.Residual)
 	r.footprint = &s.smallFootprint
 	if call.ExpectedBytes >= scheduler.LargeReplyBytes {
 		r.footprint = &s.largeFootprint

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/service/fleet/link"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -156,7 +157,9 @@ func (s *Source) probePath() {
 	defer releasePermit()
 	ctx, cancel := context.WithTimeout(context.Background(), max(2*s.policy.GetLatency(), minScarcePathSilence))
 	defer cancel()
-	_, err = s.inner.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true}, func(*source.Row) error { return nil })
+	memory := limiter.NewProbeAccount(ctx)
+	defer memory.Close()
+	_, err = s.inner.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true, Memory: memory}, func(*source.Row) error { return nil })
 	if ctx.Err() == nil && !isConnectionFailure(err) {
 		s.path.recordSuccess()
 	}

@@ -86,6 +86,17 @@ func (s *Source) runAttempt(ctx context.Context, asked *operation, readHop func(
 }
 
 func (s *Source) sendToOwner(ctx context.Context, call *scheduler.Call, asked *operation, readHop func(*hop) error) error {
+	if filterBytes := estimateFilterBytes(&asked.Page); filterBytes >= longFilterBytes {
+		if !s.isExclusive() { // The hop would cost more than the connection that it saves.
+			s.hasServed.Store(true)
+			return scheduler.ErrNotForwarded
+		}
+		release, err := s.fleet.longFilters.reserveSentBytes(ctx, filterBytes)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	// Few rows of a filtered read cross the hop, so it stays with the first owner, whose windows the scans keep open.
 	startIndex := 0
 	if asked.Page.Residual.Kind == query.KindTrue {

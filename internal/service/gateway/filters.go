@@ -46,11 +46,14 @@ type filterAdaptor struct {
 	getSplitter func() *plan.Splitter
 }
 
-// parseFilters returns the filters of request, and about the length that their JSON will have once they are bound.
+// parseFilters returns the filters of request, and about the memory that they will take once they are bound.
 func parseFilters(request *site.Request) (filters []requestFilter, byteCount int64) {
 	queries, parseErrors := make([]*query.Query, len(request.Queries)+1), make([]error, len(request.Queries)+1)
 	for index := range request.Queries {
 		queries[index+1], parseErrors[index+1] = request.Queries[index].Parse()
+		if parseErrors[index+1] == nil {
+			byteCount += queries[index+1].EstimateBytes()
+		}
 	}
 	filters = make([]requestFilter, len(request.Filters))
 	for index := range filters {
@@ -60,7 +63,7 @@ func parseFilters(request *site.Request) (filters []requestFilter, byteCount int
 		filter.bind = func() query.Filter { return query.Filter{} }
 		if filter.parsed != nil {
 			filter.bind = sync.OnceValue(func() query.Filter { return filter.parsed.ForSource(filter.SourceName).Bind(filter.PinnedSchema) })
-			byteCount += int64(filter.parsed.EstimateFilterBytes(len(filter.PinnedSchema)))
+			byteCount += filter.parsed.EstimateBoundBytes(filter.PinnedSchema)
 		}
 	}
 	return filters, byteCount
@@ -147,11 +150,26 @@ func (f *requestFilter) getAdaptor(connector source.Connector) *filterAdaptor {
 			}
 			added.schema = append(added.schema, field)
 		}
-		added.getFilter = sync.OnceValue(func() query.Filter { return f.adapt(f.bind(), added.schema) })
-		added.getSplitter = sync.OnceValue(func() *plan.Splitter { return &plan.Splitter{Filter: added.getFilter(), Schema: added.schema} })
+		if alikeIndex := slices.IndexFunc(f.adaptors, func(known *filterAdaptor) bool { return f.adaptsAlike(known, added) }); alikeIndex >= 0 {
+			added.getFilter, added.getSplitter = f.adaptors[alikeIndex].getFilter, f.adaptors[alikeIndex].getSplitter
+		} else {
+			added.getFilter = sync.OnceValue(func() query.Filter { return f.adapt(f.bind(), added.schema) })
+			added.getSplitter = sync.OnceValue(func() *plan.Splitter { return &plan.Splitter{Filter: added.getFilter(), Schema: added.schema} })
+		}
 		index, f.adaptors = len(f.adaptors), append(f.adaptors, added)
 	}
 	return f.adaptors[index]
+}
+
+// adaptsAlike reports whether two adaptors differ only in fields that f does not read.
+func (f *requestFilter) adaptsAlike(left, right *filterAdaptor) bool {
+	differs := func(name string) bool {
+		leftField, _ := left.schema.Find(name)
+		rightField, _ := right.schema.Find(name)
+		return leftField != rightField
+	}
+	return left.conjunctionsOnly == right.conjunctionsOnly && !differs(query.IDField) &&
+		!slices.ContainsFunc(f.PinnedSchema, func(pinned query.Field) bool { return differs(pinned.Name) })
 }
 
 // describeAdaptations returns what a source with actualSchema changes in the rules of the pinned fields. It is empty if nothing.

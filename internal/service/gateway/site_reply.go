@@ -37,6 +37,7 @@ type siteReply struct {
 	// relay sends the streams whose source is another gateway.
 	relay  *site.Dispatcher
 	frames *frameSender
+	share  *requestShare
 	// runningCount counts the streams that have not served their demands.
 	runningCount atomic.Int64
 }
@@ -71,9 +72,12 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	}
 	reply := g.newSiteReply(request, current)
 	var filterBytes int64
-	if reply.filters, filterBytes = parseFilters(request); filterBytes >= smallBodyBytes {
+	if reply.filters, filterBytes = parseFilters(request); filterBytes > g.limiter.GetMaxRequestBytes() {
+		return api.NewProblem(api.CodeRequestTooLarge, "%s: use fewer terms or sources, or raise that of the gateway", g.limiter.DescribeExcess("the query", filterBytes))
+	}
+	if filterBytes/decodedBodyFactor >= smallBodyBytes {
 		releaseBody() // A request that held a part of the budget while it waited for more could block the others.
-		releaseFilters, err := g.bodyBudget.reserveBytes(httpRequest.Context(), int64(len(body))+filterBytes)
+		releaseFilters, err := g.bodyBudget.reserveBytes(httpRequest.Context(), int64(len(body))+filterBytes/decodedBodyFactor)
 		if err != nil {
 			return err
 		}
@@ -87,6 +91,9 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	host, _, _ := net.SplitHostPort(httpRequest.RemoteAddr)
 	callerID := host + " " + strconv.FormatUint(request.CallerHash, 36)
 	expected := reply.estimateLease()
+	if filterBytes >= limiter.MinQueryBytes { // Otherwise the leases could fill their share beside the filters that bodyBudget has admitted.
+		expected.overheadBytes += filterBytes
+	}
 	lease, err := expected.acquire(httpRequest.Context(), g.limiter, callerID)
 	if err != nil {
 		return err
@@ -124,6 +131,8 @@ func (g *Gateway) newSiteReply(request *site.Request, current *generation) *site
 func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	settings, request := r.generation.settings, r.request
 	r.maxScanRequests = settings.MaxScanRequests
+	r.share = newRequestShare(r.gateway.limiter, len(r.streams))
+	filterGate := limiter.NewFilterGate(usage)
 	r.relay = site.NewDispatcher(r.ctx, site.Options{
 		CallerID: callerID, Rank: request.Rank, AllowIncomplete: request.AllowIncomplete, Linger: relayLinger,
 	})
@@ -131,7 +140,7 @@ func (r *siteReply) serveStreams(callerID string, usage *limiter.Usage) {
 	hedgesEarly := request.PageLatency >= minDistantLatency && (r.gateway.gate == nil || !r.gateway.gate.IsBusy())
 	for index := range r.streams {
 		asked, current := &request.Streams[index], &r.streams[index]
-		current.transport = transport{usage: usage, maxRetainedBytes: asked.MaxRetainedBytes, call: scheduler.Call{
+		current.transport = transport{usage: usage, filterGate: filterGate, maxRetainedBytes: asked.MaxRetainedBytes, call: scheduler.Call{
 			Caller: callerID, Class: asked.Class, AllowIncomplete: request.AllowIncomplete, HasTimedOut: asked.HasTimedOut,
 		}}
 		if hedgesEarly && asked.Class == scheduler.ClassPage {

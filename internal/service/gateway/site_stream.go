@@ -150,6 +150,11 @@ func (s *siteStream) openReader() (err error) {
 		if s.dropsSurplus() {
 			s.definition.OnlyDemand = &s.asked.Demand
 		}
+		s.share = s.reply.share
+		s.filterBytes = s.definition.EstimateFilterBytes()
+		if err := s.filterGate.AddStream(s.filterBytes); err != nil {
+			return err
+		}
 		s.reader, err = stream.NewReader(s.definition, &s.transport, s.start)
 	}
 	return err
@@ -159,11 +164,13 @@ func (s *siteStream) openReader() (err error) {
 func (s *siteStream) serveDemand(ctx context.Context) error {
 	demand := s.demand
 	demand.Goal, demand.PageLimit = iterator.Goal{}, iterator.PageLimit{}
+	defer s.endTurn()
 	for s.sent.CountMissingRows(&demand) > 0 && !s.hasReachedLimit() {
+		s.endTurn()
 		if gate := s.reply.gateway.gate; gate != nil && s.asked.Class == scheduler.ClassBackground {
 			gate.PauseStream(ctx)
 		}
-		batch, err := s.reader.Next(ctx, demand)
+		batch, err := s.readBatch(ctx, demand)
 		if err != nil {
 			return cmp.Or(s.checkStreamFormat(false), err) // A changed format explains the failure.
 		}

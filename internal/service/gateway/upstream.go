@@ -89,6 +89,12 @@ type transport struct {
 	policy *scheduler.Policy
 	call   scheduler.Call
 	usage  *limiter.Usage
+	// filterGate may be nil if filterBytes, the stream.Definition.EstimateFilterBytes of the reads, is zero.
+	filterGate  *limiter.FilterGate
+	filterBytes int64
+	// share may be nil. It does not bound a stream that hasTurn.
+	share   *requestShare
+	hasTurn atomic.Bool
 	// progress is nil if nobody watches it.
 	progress *progress
 	// maxRetainedBytes is zero for no bound.
@@ -101,6 +107,12 @@ type transport struct {
 }
 
 func (t *transport) Execute(ctx context.Context, request stream.Request, attempt stream.Attempt) (*stream.Reply, error) {
+	if t.filterBytes > 0 {
+		if err := t.filterGate.Acquire(ctx, t.filterBytes); err != nil {
+			return nil, err
+		}
+		defer t.filterGate.Release(t.filterBytes)
+	}
 	call := t.call
 	call.Sequence, call.ExpectedBytes = request.Sequence, request.RowCount*expectedRowBytes
 	if t.pageReads == nil {
@@ -139,6 +151,9 @@ func execute[T any](ctx context.Context, t *transport, call scheduler.Call, atte
 }
 
 func (t *transport) Reserve(byteCount int) error {
+	if t.share != nil && byteCount > 0 && !t.hasTurn.Load() && t.usage.GetUsedBytes()+int64(byteCount) > t.share.maxBytes {
+		return errRequestShare
+	}
 	limiter.WaitForCollector(byteCount)
 	return t.usage.Reserve(int64(byteCount))
 }

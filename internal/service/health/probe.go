@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -37,7 +38,9 @@ func fetchFirstRow(ctx context.Context, connector source.Connector) (err error) 
 			err = errConnectorPanic
 		}
 	}()
-	request := source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true, IsProbe: true}
+	memory := limiter.NewProbeAccount(ctx)
+	defer memory.Close()
+	request := source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true, IsProbe: true, Memory: memory}
 	if capabilities := connector.Capabilities(); capabilities.FixedPageSize {
 		request.Limit = capabilities.MaxPageSize
 	}

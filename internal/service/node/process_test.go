@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -59,6 +60,8 @@ type process struct {
 	bearerToken string
 	// shellSetup, if set, is a shell command that runs in the process before it becomes the node.
 	shellSetup string
+	// subcommand replaces "serve" unless it is empty.
+	subcommand string
 }
 
 // newProcess writes the files of a node. settings holds every top-level key but token_key_file.
@@ -87,7 +90,7 @@ func (p *process) writeConfig(settings string) {
 }
 
 func (p *process) buildCommand(arguments ...string) *exec.Cmd {
-	arguments = append([]string{"serve", "--config", filepath.Join(p.directory, "fedsearch.yaml"), "--listen", loopback.ReserveAddress(p.t)}, arguments...)
+	arguments = append([]string{cmp.Or(p.subcommand, "serve"), "--config", filepath.Join(p.directory, "fedsearch.yaml"), "--listen", loopback.ReserveAddress(p.t)}, arguments...)
 	command := exec.CommandContext(p.t.Context(), os.Args[0], arguments...)
 	if p.shellSetup != "" {
 		command = exec.CommandContext(p.t.Context(), "sh", append([]string{"-c", p.shellSetup + ` && exec "$0" "$@"`}, command.Args...)...)

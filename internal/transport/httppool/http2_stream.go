@@ -6,19 +6,24 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"runtime/debug"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
 )
 
 const (
-	// While the streams of the process buffer more than maxProcessBufferBytes, the readers of the bodies are short of
+	// While the streams of the process buffer more than getMaxBufferBytes, the readers of the bodies are short of
 	// CPU time. A connection is then read only as fast as its streams are, and the backlog stays with the servers.
 	maxProcessBufferBytes = 16 << 20
 	minBacklogBytes       = 32 << 10
 	// maxBacklogWait keeps a stream that nobody reads from stopping the others of its connection.
 	maxBacklogWait = 100 * time.Millisecond
 )
+
+// getMaxBufferBytes returns maxProcessBufferBytes, or a sixteenth of the runtime's memory limit if that is less.
+var getMaxBufferBytes = sync.OnceValue(func() int64 { return min(maxProcessBufferBytes, debug.SetMemoryLimit(-1)/16) })
 
 // http2Stream is one request, and the body of its response. The connection's mutex guards it.
 type http2Stream struct {
@@ -163,7 +168,7 @@ func (s *http2Stream) Read(buffer []byte) (int, error) {
 
 // waitForReader is called by the connection's reader, with the mutex held, after it has appended data.
 func (s *http2Stream) waitForReader() {
-	if s.err != nil || s.hasSlowReader || s.unread.byteCount < minBacklogBytes || processBufferBytes.Load() < maxProcessBufferBytes {
+	if s.err != nil || s.hasSlowReader || s.unread.byteCount < minBacklogBytes || processBufferBytes.Load() < getMaxBufferBytes() {
 		return
 	}
 	drained := make(chan struct{})

@@ -1,9 +1,18 @@
-# An overloaded gateway exceeds a small memory limit (open)
+# An overloaded gateway exceeded a small memory limit
 
 - **Found by:** an independent test of the work on [costly sources](../../decisions/costly-sources.md).
-- **Symptom:** 100 clients of 8 sources with fixed pages of 60 rows of 12 KB, over HTTP/2, took a gateway of two cores to 94 MiB for a limit of 64, to 120 for 96, and to 136 for 128.
-  Over HTTP/1.1 it reached 85 for 64 and 108 for 96. 521ee719 reached 104 and 118 over HTTP/2. These are single runs on a busy machine.
-- **Cause:** By the constants, and without a heap profile: leases may take 55% of the limit, while the 28 MiB of the executable and the 16 MiB of HTTP/2 buffers do not shrink with it.
-  At 64 MiB, the runtime's limit and the executable alone take 68.
-- **Why it is open:** No fix was tried. Smaller shares may refuse a page of 4 MiB at the smallest limit, which needs a test of its own.
-- **Test:** `TestHeapAndExecutableFitInTheSmallestMemoryLimit`, which covers only that sum.
+- **How it showed:** 100 clients of 8 sources with fixed pages of 60 rows of 12 KB took a gateway of two cores to 94 MiB for a limit of 64, to 120 for 96, and to 136 for 128.
+- **Cause:** The leases were shares of `memory_limit`, although the executable's resident pages, now 31 MiB, and the 16 MiB of HTTP/2 buffers do not shrink with it. At 64 MiB, the runtime's limit and the executable alone took 68.
+  Each stream also kept its last row after the lease had released it.
+- **Fix:** The runtime's limit leaves 32 MiB for the executable and about 10 MiB for what is allocated during a collection. Live memory may reach 70% of that limit, and the HTTP/2 buffers a sixteenth.
+  A request that is alone keeps the earlier bound, because the largest readable file follows from `memory_limit` and tokens have pinned it.
+- **Cost:** Below about 210 MiB, a process admits less at once. At 64 MiB it holds 219 busy connections where it held 292.
+- **Test:** `TestHeapAndExecutableFitInTheSmallestMemoryLimit`, `TestOnlyARequestThatIsAloneExceedsASmallRuntimeLimit`.
+
+These are single runs of 10 s over HTTP/1.1 on a busy machine. HTTP/2 was not measured again.
+
+| `memory_limit` | Peak before | Peak after | Pages before | Pages after |
+| --- | --- | --- | --- | --- |
+| 64 MiB | 98 MiB | 62 MiB | 77 | 54 |
+| 96 MiB | 124 MiB | 93 MiB | 201 | 559 |
+| 128 MiB | 141 MiB | 112 MiB | 700 | 670 |

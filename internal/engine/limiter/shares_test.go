@@ -1,0 +1,69 @@
+package limiter
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestScansUseTheLoweredCapacityThatCheapPagesDoNot(t *testing.T) {
+	limiter := New(testMemoryLimit, nil)
+	limiter.setCapacity(24 * pageBytes)
+	scans := fill(t, limiter, "a", Bulk)
+	assert.Len(t, scans, 21)
+	assert.Len(t, fill(t, limiter, "b", Cheap), 3)
+	for _, lease := range scans {
+		lease.Release()
+	}
+	assert.Len(t, fill(t, limiter, "a", Bulk), 15, "the scans leave twice the 3 pages and an eighth")
+}
+
+func TestQueueIsBoundedByThePlansOfItsPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		fill(t, limiter, "a", Cheap)
+		for range 10 {
+			ctx, planning, err := limiter.BeginPlanning(t.Context(), "a", 1000, 0)
+			require.NoError(t, err)
+			planning.SetSourceCount(1000)
+			queue(ctx, limiter, "a", Cheap, 1)
+		}
+		limiter.mutex.Lock()
+		defer limiter.mutex.Unlock()
+		assert.EqualValues(t, limiter.getShare(queuePercent)/EstimatePlanBytes(1000), limiter.classes[Cheap].waiters.Len())
+	})
+}
+
+func TestLongestQueryLeavesSpaceForItsPageAndNoneForAnotherQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		lease, err := limiter.AdmitQuery(t.Context(), "a", testMemoryLimit)
+		require.NoError(t, err)
+		assert.Equal(t, limiter.GetMaxRequestBytes(), lease.GetSize())
+		_, err = limiter.Admit(t.Context(), "a", Bulk, 10*pageBytes)
+		require.NoError(t, err)
+		_, err = limiter.AdmitQuery(t.Context(), "b", pageBytes)
+		require.ErrorIs(t, err, ErrOverloaded)
+	})
+}
+
+func TestOnlyARequestThatIsAloneExceedsASmallRuntimeLimit(t *testing.T) {
+	const memoryLimit, runtimeLimit, idleBytes = 64 << 20, 24 << 20, 10 << 20
+	for pageCount, expected := range map[int]bool{1: true, 2: false} {
+		limiter := New(memoryLimit, nil)
+		limiter.setRuntimeLimit(runtimeLimit)
+		for range 10 {
+			limiter.adjustCapacity(idleBytes)
+		}
+		assert.Less(t, limiter.hardLimit+idleBytes, int64(runtimeLimit))
+		var lease *Lease
+		for range pageCount {
+			var err error
+			lease, err = limiter.Admit(t.Context(), "a", Cheap, pageBytes)
+			require.NoError(t, err)
+		}
+		assert.Equal(t, expected, lease.Grow(limiter.GetMaxRequestBytes(), true), "%d pages", pageCount)
+	}
+}

@@ -113,7 +113,7 @@ type searchRequest struct {
 }
 
 func (r *searchRequest) encode(limits replyLimits) []byte {
-	body := append(make([]byte, 0, typicalRequestBytes), `{"filter":`...)
+	body := append(make([]byte, 0, typicalRequestBytes+r.Filter.EstimateJSONBytes()), `{"filter":`...)
 	body = r.Filter.AppendJSON(body)
 	body = record.AppendString(append(body, `,"order":`...), string(r.Order))
 	body = append(body, `,"cursor":`...)

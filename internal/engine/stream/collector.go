@@ -108,6 +108,7 @@ func (d *Definition) collectReply(ctx context.Context, account Account, read *it
 		return nil, err
 	}
 	c.trimCapacity()
+	c.chunk = nil // The reply keeps c alive after its matches have been sent and released.
 	c.reply.MeanRowBytes = c.scannedBytes / max(len(c.reply.Rows), 1)
 	return &c.reply, nil
 }

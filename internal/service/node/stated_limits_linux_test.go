@@ -204,7 +204,7 @@ func TestLongestQueriesStayWithinMemoryLimitOnEveryRoute(t *testing.T) {
 			federation := limitRoutes[test.route](t, mock.formatSources(maxSourceCount, test.settings))
 			for _, limit := range requestLimits {
 				if slices.Contains(test.limitNames, limit.name) {
-					checkLimit(t, federation, mock, limit, test.settings == otherTexts)
+					t.Run(limit.name, func(t *testing.T) { checkLimit(t, federation, mock, limit, test.settings == otherTexts) })
 				}
 			}
 		})

@@ -154,7 +154,7 @@ func TestEveryStatedLimitHasACase(t *testing.T) {
 	}
 	remainder, extraction := manual, readPage("reference/sources/extraction.md")
 	for _, statement := range statements {
-		assert.True(t, strings.Contains(manual+extraction, statement), "the manual no longer says %q", statement)
+		assert.Positive(t, strings.Count(manual+extraction, statement), "the manual no longer says %q", statement)
 		remainder = strings.ReplaceAll(remainder, statement, "")
 	}
 	for _, bounds := range maximumPattern.FindAllStringIndex(remainder, -1) {

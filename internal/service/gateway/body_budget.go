@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
+	"github.com/fedsearch/fedsearch/internal/query"
 )
 
 const (
@@ -20,17 +21,20 @@ const (
 	decodedBodyFactor = 3
 	// bodyBudgetPercent is the share of memory_limit for larger bodies, in addition to the limiter's shares.
 	bodyBudgetPercent = 30
+	// maxLongParsingCount requests with long queries may have parsed those and not yet reserved their filters.
+	maxLongParsingCount = 4
 )
 
 // bodyBudget bounds the memory of request bodies, which are read and decoded before the limiter can admit their requests.
 type bodyBudget struct {
-	capacity  int64
-	semaphore *semaphore.Weighted
+	capacity     int64
+	semaphore    *semaphore.Weighted
+	longParsings *semaphore.Weighted
 }
 
 func newBodyBudget(memoryLimit int64) *bodyBudget {
 	capacity := memoryLimit * bodyBudgetPercent / 100
-	return &bodyBudget{capacity: capacity, semaphore: semaphore.NewWeighted(capacity)}
+	return &bodyBudget{capacity: capacity, semaphore: semaphore.NewWeighted(capacity), longParsings: semaphore.NewWeighted(maxLongParsingCount)}
 }
 
 // reserveBody waits for the memory that the body of request takes until release is called. It returns limiter.ErrOverloaded
@@ -55,6 +59,26 @@ func (b *bodyBudget) reserveBytes(ctx context.Context, encodedBytes int64) (rele
 		return nil, limiter.ErrOverloaded
 	}
 	return sync.OnceFunc(func() { b.semaphore.Release(byteCount) }), nil
+}
+
+// beginParsing waits until queries may be parsed, which takes up to a hundred times their text. end may be called repeatedly.
+func (b *bodyBudget) beginParsing(ctx context.Context, queries []query.Serialized) (end func(), err error) {
+	if countTextBytes(queries) < smallBodyBytes/2 {
+		return func() {}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, limiter.MaxWait)
+	defer cancel()
+	if b.longParsings.Acquire(ctx, 1) != nil {
+		return nil, limiter.ErrOverloaded
+	}
+	return sync.OnceFunc(func() { b.longParsings.Release(1) }), nil
+}
+
+func countTextBytes(queries []query.Serialized) (byteCount int) {
+	for index := range queries {
+		byteCount += len(queries[index].Text) + countTextBytes(queries[index].ListedTerms)
+	}
+	return byteCount
 }
 
 // peekBodySize returns the size of the body once it is decompressed, or maxRequestBytes if that is unknown or larger.

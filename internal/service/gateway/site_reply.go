@@ -71,18 +71,11 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 		return api.NewProblem(api.CodeInvalidRequest, "%v", err)
 	}
 	reply := g.newSiteReply(request, current)
-	var filterBytes int64
-	if reply.filters, filterBytes = parseFilters(request); filterBytes > g.limiter.GetMaxRequestBytes() {
-		return api.NewProblem(api.CodeRequestTooLarge, "%s: use fewer terms or sources, or raise that of the gateway", g.limiter.DescribeExcess("the query", filterBytes))
+	filterBytes, releaseFilters, err := reply.reserveFilters(httpRequest.Context(), len(body), releaseBody)
+	if err != nil {
+		return err
 	}
-	if filterBytes/decodedBodyFactor >= smallBodyBytes {
-		releaseBody() // A request that held a part of the budget while it waited for more could block the others.
-		releaseFilters, err := g.bodyBudget.reserveBytes(httpRequest.Context(), int64(len(body))+filterBytes/decodedBodyFactor)
-		if err != nil {
-			return err
-		}
-		defer releaseFilters()
-	}
+	defer releaseFilters()
 	if err := reply.admit(httpRequest.Context()); err != nil {
 		return err
 	}
@@ -114,6 +107,25 @@ func (g *Gateway) replyToSite(writer http.ResponseWriter, httpRequest *http.Requ
 	reply.serveStreams(callerID, limiter.NewUsage(lease, min(expected.overheadBytes, lease.GetSize())))
 	reply.recordMemory()
 	return nil
+}
+
+// reserveFilters sets r.filters and returns their memory. If that is large, its part of the bodyBudget replaces that of the body.
+func (r *siteReply) reserveFilters(ctx context.Context, bodyBytes int, releaseBody func()) (filterBytes int64, release func(), err error) {
+	budget, memory := r.gateway.bodyBudget, r.gateway.limiter
+	endParsing, err := budget.beginParsing(ctx, r.request.Queries)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer endParsing()
+	switch r.filters, filterBytes = parseFilters(r.request); {
+	case filterBytes > memory.GetMaxRequestBytes():
+		return 0, nil, api.NewProblem(api.CodeRequestTooLarge, "%s: use fewer terms or sources, or raise that of the gateway", memory.DescribeExcess("the query", filterBytes))
+	case filterBytes/decodedBodyFactor < smallBodyBytes:
+		return filterBytes, func() {}, nil
+	}
+	releaseBody() // A request that held a part of the budget while it waited for more could block the others.
+	release, err = budget.reserveBytes(ctx, int64(bodyBytes)+filterBytes/decodedBodyFactor)
+	return filterBytes, release, err
 }
 
 func (g *Gateway) newSiteReply(request *site.Request, current *generation) *siteReply {

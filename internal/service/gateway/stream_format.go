@@ -68,13 +68,13 @@ func (s *siteStream) appendOverlayFields(description []byte, pinned query.Schema
 	return description
 }
 
-// appendCursorSettings appends what else gives the cursors of definition their meaning.
-func appendCursorSettings(description []byte, definition *stream.Definition) []byte {
-	description = definition.Pushed.AppendJSON(description)
+// describeCursorSettings returns what else gives the cursors of definition their meaning. The streams of a request share a long filterJSON.
+func describeCursorSettings(definition *stream.Definition) (filterJSON, fieldHashes []byte) {
+	type filterJSONKey struct{}
 	for _, name := range definition.Pushed.ListFields() {
-		description = fmt.Appendf(description, " %d", definition.Capabilities.SettingHashes.HashField(name, true))
+		fieldHashes = fmt.Appendf(fieldHashes, " %d", definition.Capabilities.SettingHashes.HashField(name, true))
 	}
-	return description
+	return query.Memoize(definition.Pushed, filterJSONKey{}, func() []byte { return definition.Pushed.AppendJSON(nil) }), fieldHashes
 }
 
 // listStreamFormats returns the formats that the stream of s has for a position with the class and the flags of pinned. The first is
@@ -103,13 +103,14 @@ func (s *siteStream) listStreamFormats(pinned, inner source.StreamFormat) (forma
 		format |= innerFormatFlag
 		description = fmt.Appendf(description, " %d", inner)
 	}
+	var filterJSON, fieldHashes []byte
 	if s.asked.UsesContract && method.Class != iterator.ClassSeekable && method.CursorType != source.CursorKeyset {
-		description = appendCursorSettings(description, definition)
+		filterJSON, fieldHashes = describeCursorSettings(definition)
 	}
 	for _, scope := range definition.Capabilities.SettingHashes.ListScopes() {
-		formats = append(formats, format|hashDescription(fmt.Appendf(slices.Clip(description), " scope %d", scope)))
+		formats = append(formats, format|hashDescription(description, filterJSON, fieldHashes, fmt.Appendf(nil, " scope %d", scope)))
 	}
-	return append(formats, format|hashDescription(description)) // A stream that began without a scope keeps its format.
+	return append(formats, format|hashDescription(description, filterJSON, fieldHashes)) // A stream that began without a scope keeps its format.
 }
 
 // newFormatPin returns the pin for the replies of the source, which holds the relayed part of the request's format.
@@ -164,9 +165,13 @@ func (s *siteStream) listAcceptedFormats() (formats []source.StreamFormat) {
 	return formats
 }
 
-// hashDescription returns the bits of a source.StreamFormat from streamHashShift on.
-func hashDescription(description []byte) source.StreamFormat {
-	hash := source.StreamFormat(xxh3.Hash(description) >> (64 - source.StreamFormatWidth + streamHashShift))
+// hashDescription returns the bits of a source.StreamFormat from streamHashShift on, for the concatenation of parts.
+func hashDescription(parts ...[]byte) source.StreamFormat {
+	var hasher xxh3.Hasher
+	for _, part := range parts {
+		_, _ = hasher.Write(part) // It never fails.
+	}
+	hash := source.StreamFormat(hasher.Sum64() >> (64 - source.StreamFormatWidth + streamHashShift))
 	return max(hash, 1) << streamHashShift
 }
 

@@ -239,7 +239,7 @@ func (r *tieRun) contradictsDigest(cut int64) bool {
 		addRowsToDigest(0, r.window.rows[first:cut]) != r.tieDigest
 }
 
-// findOrderedCut returns the index that follows the anchor of ordered ties, or else the last tie with a smaller id.
+// findOrderedCut returns the index that follows the anchor of ordered ties, or else the last tie whose id may be smaller.
 func (r *tieRun) findOrderedCut() (cut int, isFound bool) {
 	ties := r.window.rows[r.start:r.end]
 	switch {
@@ -249,18 +249,18 @@ func (r *tieRun) findOrderedCut() (cut int, isFound bool) {
 		index := r.findAnchor(ties)
 		return r.start + index + 1, index >= 0
 	}
-	count := sort.Search(len(ties), func(index int) bool { return r.isIDBefore(r.key, r.lastID, ties[index].ID) })
+	count := sort.Search(len(ties), func(index int) bool { return r.isIDAlwaysBefore(r.lastID, ties[index].ID) })
 	return r.start + count, count < len(ties) || r.isEnded || count > 0 && ties[count-1].ID == r.lastID
 }
 
 // locateByOrder accepts cut, before which the order puts every consumed tie, unless the evidence is against that order.
 func (r *tieRun) locateByOrder(cut int) (location, error) {
 	hasAnchor, trustsOrder := r.isAnchorBefore(int64(cut)), r.tieCount >= minOrderedTies || r.tieDigest == unknownDigest
-	hasUnreadTie, mayHaveMoved := !trustsOrder && r.hasUnreadTieBefore(cut, hasAnchor), r.mayHaveMovedTies(cut)
+	hasUnreadTie, isCutUnproven := !trustsOrder && r.hasUnreadTieBefore(cut, hasAnchor), r.mayHaveMovedTies(cut) || r.isCutAmbiguous(cut)
 	switch {
-	case mayHaveMoved && r.isWhole:
+	case isCutUnproven && r.isWhole:
 		return r.restartRun(tieRepeats{marksTies: true})
-	case mayHaveMoved, cut == 0 && r.window.start != startOfSelection:
+	case isCutUnproven, cut == 0 && r.window.start != startOfSelection:
 		return missed, nil
 	case r.rules.hasFixedTies:
 	case r.needsEarlierTies(cut, hasAnchor, hasUnreadTie):
@@ -273,6 +273,15 @@ func (r *tieRun) locateByOrder(cut int) (location, error) {
 	}
 	r.recordRunCheck(trustsOrder || hasAnchor)
 	return r.accept(cut), nil
+}
+
+// isCutAmbiguous reports whether the tie before cut precedes the anchor in only one of the orders that the stream has kept.
+func (r *tieRun) isCutAmbiguous(cut int) bool {
+	if cut == r.start || !r.canCompareIDs() {
+		return false
+	}
+	previousID := r.window.rows[cut-1].ID
+	return previousID != r.lastID && !r.isIDAlwaysBefore(previousID, r.lastID)
 }
 
 func (r *tieRun) recordRunCheck(isConclusive bool) {

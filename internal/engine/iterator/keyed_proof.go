@@ -150,6 +150,13 @@ func (p *keyedProof) isIDBefore(key Key, previous, next string) bool {
 	return kept != 0 && p.rules.listTieOrders(previous, next)&kept&-kept != 0
 }
 
+// isIDAlwaysBefore is isIDBefore in every order that the stream has kept. They differ for integers of different lengths, so only
+// this result can place the position without its anchor.
+func (p *keyedProof) isIDAlwaysBefore(previous, next string) bool {
+	kept := p.getKeptOrders()
+	return kept != 0 && p.rules.listTieOrders(previous, next)&kept == kept
+}
+
 func (p *keyedProof) canCompareIDs() bool { return p.lastID != "" && p.getKeptOrders() != 0 }
 
 func (p *keyedProof) hasStableOrder() bool { return p.rules.hasFixedTies || p.getKeptOrders() != 0 }

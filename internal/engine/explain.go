@@ -75,6 +75,7 @@ func (e *Engine) Explain(ctx context.Context, caller Caller, request *api.Explai
 	}
 	return &Explanation{lease: lease, Explanation: api.Explanation{
 		Query: walkPlan.QueryText, Order: current.token.GetUserOrder(), Terms: append([]api.Term{}, walkPlan.Query.ListTerms()...), Sources: sources,
+		HasChangedReading: query.HasChangedReading(request.Query),
 	}}, nil
 }
 

@@ -33,6 +33,17 @@ func TestCatchUpOfAStoredLedgerRestatesAQueryThatIsRefusedAsAList(t *testing.T) 
 	rowCount, err := countAddedRows(readEarlierLedger(t, search))
 	require.NoError(t, err)
 	assert.Equal(t, node.mustCount(api.SearchRequest{Query: "two"}).Count, rowCount)
+
+	search.Query = "-custodian:(alice\t1000)"
+	_, err = countAddedRows(readEarlierLedger(t, search))
+	require.ErrorIs(t, err, client.ErrChangedQuery)
+	var stored bytes.Buffer
+	require.NoError(t, client.NewLedger(search).Save(&stored))
+	known, err := client.ReadLedger(&stored, search)
+	require.NoError(t, err)
+	rowCount, err = countAddedRows(known)
+	require.NoError(t, err)
+	assert.Equal(t, node.mustCount(search).Count, rowCount)
 }
 
 // readEarlierLedger returns an empty ledger with the state that version 0.7.0 has stored.

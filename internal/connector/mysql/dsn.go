@@ -20,14 +20,16 @@ type address struct {
 	user, password, database string
 	// servers holds the alternative hosts, in the order of their preference.
 	servers []server
+	// checksRoles is true if there are several servers, unless the dsn accepts replicas.
+	checksRoles bool
+	// tlsSettings is equal for two addresses with the same TLS parameters.
+	tlsSettings string
 }
 
 type server struct {
 	host, hostPort string
 	// tls is nil for a connection in plain text.
 	tls *tls.Config
-	// mustBeWritable is true of a host after the first, unless the dsn accepts replicas.
-	mustBeWritable bool
 }
 
 var parameterNames = []string{"sslmode", "sslrootcert", "sslcert", "sslkey", "target_session_attrs"}
@@ -68,12 +70,14 @@ func parseDSN(dsn string, settings *config.Source) (*address, error) {
 			return nil, malformedErr
 		}
 		listed := server{host: hostURL.Hostname(), hostPort: net.JoinHostPort(hostURL.Hostname(), cmp.Or(hostURL.Port(), "3306"))}
-		listed.mustBeWritable = len(result.servers) > 0 && !acceptsReplicas
 		if listed.tls, err = buildTLSConfig(listed.host, parameters, settings); err != nil {
 			return nil, err
 		}
 		result.servers = append(result.servers, listed)
 	}
+	result.checksRoles = len(result.servers) > 1 && !acceptsReplicas
+	parameters.Del("target_session_attrs")
+	result.tlsSettings = parameters.Encode()
 	return result, nil
 }
 

@@ -134,10 +134,12 @@ func TestReadOnlyLaterHostIsRefused(t *testing.T) {
 	require.Len(t, conformance.ReadRows(t, connected, source.PageRequest{}), 1)
 
 	f.Execute(t, "SET GLOBAL read_only = ON")
-	for _, refused := range []source.Connector{connected, open(stopped+","+f.Address(), ""), open(stopped+","+f.Address()+","+stopped, "")} {
+	for _, refused := range []source.Connector{
+		connected, open(stopped+","+f.Address(), ""), open(stopped+","+f.Address()+","+stopped, ""), open(f.Address()+","+stopped, ""),
+	} {
 		conformance.RequireFailure(t, refused, source.PageRequest{}, api.SourceUnreachable, "target_session_attrs=any")
 	}
-	for _, accepted := range []source.Connector{open(f.Address()+","+stopped, ""), open(stopped+","+f.Address(), "?target_session_attrs=any")} {
+	for _, accepted := range []source.Connector{open(f.Address(), ""), open(stopped+","+f.Address(), "?target_session_attrs=any")} {
 		assert.Len(t, conformance.ReadRows(t, accepted, source.PageRequest{}), 1)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
@@ -38,6 +39,10 @@ type connector struct {
 	timeout           time.Duration
 	maxWindowRowCount int
 	pool              *connpool.Pool[*session]
+	// hasSeenWritableHost is true once a host was writable, after which none that is read-only is read. Until then, replicaCheckTime
+	// is when all were last found read-only.
+	hasSeenWritableHost atomic.Bool
+	replicaCheckTime    atomic.Pointer[time.Time]
 }
 
 // Open returns the connector of a source of type mysql.
@@ -56,6 +61,9 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 		return nil, settings.Errorf("", "%v", err)
 	}
 	c.hosts = &connpool.Hosts{Count: len(c.address.servers), Dial: dialer.DialContext, SourceTimeout: environment.Timeout}
+	for _, listed := range c.address.servers {
+		c.getHandshakeLimiter(listed).endInterval()
+	}
 	c.members = c.options.ListMembers(settings.Fields)
 	cursorFormat := fmt.Sprintf("mysql %q %q %q", c.options.Table, c.options.IDColumn, c.options.Columns[keyset.TimeField])
 	if c.capabilities, err = c.options.BuildCapabilities(settings, query.PushdownExact, cursorFormat); err != nil {
@@ -99,6 +107,8 @@ func (c *connector) FetchPage(
 	if err != nil {
 		return source.Cursor{}, err
 	}
+	sortsKeysAlone := false
+	var mayHideWarning atomic.Bool
 	readPage := func(ctx context.Context, s *session, emit func(*source.Row)) (source.Cursor, error) {
 		// The position may be newer than the session's description of the table.
 		if request.StreamFormat.CheckReply(s.table.id.computeStreamFormat()) != nil {
@@ -109,9 +119,22 @@ func (c *connector) FetchPage(
 		if err := request.ReportStreamFormat(s.table.id.computeStreamFormat()); err != nil {
 			return source.Cursor{}, err
 		}
-		return s.readPage(ctx, newPageQuery(s.table, request, after, ids), emit)
+		q := newPageQuery(s.table, request, after, ids)
+		q.sortsKeysAlone = sortsKeysAlone
+		defer func() { mayHideWarning.Store(s.mayHideWarning()) }()
+		return s.readPage(ctx, q, emit)
 	}
-	return connpool.FetchPage(ctx, c.pool, store.ChargeLargestRow(request.Memory, yield), readPage)
+	chargeAndYield := store.ChargeLargestRow(request.Memory, yield)
+	next, err := connpool.FetchPage(ctx, c.pool, chargeAndYield, readPage)
+	// The sort precedes the first row, so none has been yielded.
+	if errors.Is(err, errSortMemory) {
+		sortsKeysAlone = true
+		next, err = connpool.FetchPage(ctx, c.pool, chargeAndYield, readPage)
+	}
+	if err == nil && mayHideWarning.Load() && request.IsUnverified != nil {
+		*request.IsUnverified = true
+	}
+	return next, err
 }
 
 func (c *connector) FetchRecord(ctx context.Context, id string, yield func(*source.Row) error) error {

@@ -32,7 +32,7 @@ type rowReader struct {
 var errNullID = source.Errorf(api.SourceInvalidResponse, "id_column is null in a row")
 
 func (s *session) readPage(ctx context.Context, q *pageQuery, emit func(*source.Row)) (source.Cursor, error) {
-	statements, err := q.formatStatements()
+	statements, err := q.formatStatements(s.marker)
 	if err != nil {
 		return source.Cursor{}, err
 	}

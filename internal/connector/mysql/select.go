@@ -31,6 +31,8 @@ type pageQuery struct {
 	selected []field
 	// timeValue is the time by which the rows sort, or NULL in source.OrderSource.
 	timeValue string
+	// sortsKeysAlone selects formatKeySort.
+	sortsKeysAlone bool
 }
 
 func newPageQuery(t *table, request source.PageRequest, after *keyset.Key, ids []string) *pageQuery {
@@ -90,27 +92,29 @@ func (q *pageQuery) formatRange() (string, error) {
 	return q.formatKeyComparison(operator, time, id), nil
 }
 
-func (q *pageQuery) formatOrder() string {
+func (q *pageQuery) formatOrder() string { return q.formatOrderOf(q.timeValue, q.formatIDSortKey()) }
+
+func (q *pageQuery) formatOrderOf(time, id string) string {
 	switch q.request.Order {
 	case source.OrderOldest:
-		return q.timeValue + ", " + q.formatIDSortKey()
+		return time + ", " + id
 	case source.OrderNewest:
-		return q.timeValue + " DESC, " + q.formatIDSortKey() + " DESC"
+		return time + " DESC, " + id + " DESC"
 	default:
-		return q.formatIDSortKey()
+		return id
 	}
 }
 
-// formatStatements selects the last key of the window if the query has one, and then the rows.
-func (q *pageQuery) formatStatements() (string, error) {
+// formatStatements selects the last key of the window if the query has one, and then the rows. marker is that of the session.
+func (q *pageQuery) formatStatements(marker string) (string, error) {
 	keyRange, err := q.formatRange()
 	conditions, window := []string{keyRange, q.condition.indexed}, ""
 	if q.hasWindow() {
 		rowCount := max(1, q.maxWindowRowCount*windowRegexpBytes/max(windowRegexpBytes, q.condition.regexpBytes))
 		// INTO leaves the variables as they are if the stream ends inside the window.
 		window = fmt.Sprintf(`SET @has_end = NULL, @end_time = NULL, @end_id = NULL;
-SELECT TRUE, CONVERT(%s USING utf8mb4), %s, %s INTO @has_end, @end_time, @end_id, @end_text FROM %s WHERE %s
-ORDER BY %s LIMIT %d, 1; SELECT @end_text, @end_time FROM DUAL WHERE @has_end; `, q.timeValue, q.id.quoteName(),
+%sSELECT TRUE, CONVERT(%s USING utf8mb4), %s, %s INTO @has_end, @end_time, @end_id, @end_text FROM %s WHERE %s
+ORDER BY %s LIMIT %d, 1; SELECT @end_text, @end_time FROM DUAL WHERE @has_end; %[1]s`, marker, q.timeValue, q.id.quoteName(),
 			q.formatIDText(), q.quotedName, strings.Join(conditions, " AND "), q.formatOrder(), rowCount-1)
 		operator := "<="
 		if q.request.Order == source.OrderNewest {
@@ -121,12 +125,33 @@ ORDER BY %s LIMIT %d, 1; SELECT @end_text, @end_time FROM DUAL WHERE @has_end; `
 	if q.condition.scanned != "" {
 		conditions = append(conditions, q.condition.scanned)
 	}
-	return fmt.Sprintf("%sSELECT %s FROM %s WHERE %s ORDER BY %s LIMIT %d", window, q.formatOutputs(), q.quotedName,
+	if q.sortsKeysAlone {
+		return window + q.formatKeySort(strings.Join(conditions, " AND ")), err
+	}
+	return fmt.Sprintf("%sSELECT %s FROM %s WHERE %s ORDER BY %s LIMIT %d", window, strings.Join(q.listOutputs(), ", "), q.quotedName,
 		strings.Join(conditions, " AND "), q.formatOrder(), keyset.CountRequestedRows(q.request)), err
 }
 
-// formatOutputs lists the columns that rowReader reads.
-func (q *pageQuery) formatOutputs() string {
+// formatKeySort selects the rows that condition accepts, without a sort of the table itself. MySQL would copy each JSON or geometry
+// column that the statement names into its sort buffer. A LIMIT makes it store a derived table, whose columns alone are then sorted.
+// That reads all matches, even if an index has their order.
+func (q *pageQuery) formatKeySort(condition string) string {
+	const noLimit = "LIMIT 18446744073709551615"
+	var names, outputs []string
+	for index, output := range q.listOutputs() {
+		name := fmt.Sprint("output", index)
+		names, outputs = append(names, name), append(outputs, output+" AS "+name)
+	}
+	order, rowCount := q.formatOrderOf("fedsearch_time", "fedsearch_sort_key"), keyset.CountRequestedRows(q.request)
+	keys := fmt.Sprintf("SELECT * FROM (SELECT %s AS fedsearch_id, %s AS fedsearch_time, %s AS fedsearch_sort_key FROM %s WHERE %s %s) AS matches "+
+		"ORDER BY %s LIMIT %d", q.id.quoteName(), q.timeValue, q.formatIDSortKey(), q.quotedName, condition, noLimit, order, rowCount)
+	return fmt.Sprintf("SELECT %s FROM (SELECT %s, fedsearch_time, fedsearch_sort_key FROM (%s) AS page_keys STRAIGHT_JOIN %s "+
+		"ON %s <=> fedsearch_id AND %s <=> fedsearch_time %s) AS page_rows ORDER BY %s LIMIT %d", strings.Join(names, ", "),
+		strings.Join(outputs, ", "), keys, q.quotedName, q.id.quoteName(), q.timeValue, noLimit, order, rowCount)
+}
+
+// listOutputs lists the columns that rowReader reads.
+func (q *pageQuery) listOutputs() []string {
 	id, weight := q.id.quoteName(), "NULL"
 	if q.id.isText() {
 		if !strings.Contains(q.id.collation, "nopad") && !strings.Contains(q.id.collation, "_0900_") {
@@ -139,5 +164,5 @@ func (q *pageQuery) formatOutputs() string {
 		isOverlong := fmt.Sprintf("LENGTH(%s) > %d", each.quoteName(), q.capabilities.MaxRowBytes)
 		outputs = append(outputs, fmt.Sprintf("IF(%s, NULL, %s)", isOverlong, each.formatOutput()), isOverlong)
 	}
-	return strings.Join(outputs, ", ")
+	return outputs
 }

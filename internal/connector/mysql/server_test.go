@@ -51,6 +51,7 @@ func TestMariaDB(t *testing.T) {
 		"HardTexts": f.testHardTexts, "SilentHost": f.testSilentHost, "TruncatedSorts": f.testTruncatedSorts,
 		"DisorderIsRefused": f.testDisorderIsRefused, "Collations": f.testCollations, "RecursiveView": f.testRecursiveView,
 		"CutValues": f.testCutValues, "Floats": f.testFloats, "Booleans": f.testBooleans, "DoubleEncoding": f.testDoubleEncoding,
+		"LargeJSON": f.testLargeJSON,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -14,9 +14,13 @@ var lossByWarningNumber = map[string]string{
 }
 
 // requireHarmlessWarning reads a row of SHOW WARNINGS. It leaves out the message, which may quote a value.
-func requireHarmlessWarning(values [][]byte) error {
+func (s *session) requireHarmlessWarning(values [][]byte) error {
+	s.warningCount++
 	if loss := lossByWarningNumber[string(values[1])]; loss != "" {
 		return source.Errorf(api.SourceInvalidResponse, "the server has sent an incomplete result, because %s (warning %s)", loss, values[1])
 	}
 	return nil
 }
+
+// mayHideWarning reports whether the server may have discarded a warning of the last request.
+func (s *session) mayHideWarning() bool { return s.warningCount >= s.maxWarningCount }

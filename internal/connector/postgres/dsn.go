@@ -43,15 +43,20 @@ func parseDSN(dsn string) (*pgconn.Config, error) {
 	return pgconn.ParseConfig(strings.TrimRight(dsn, "&") + separator + "sslmode=verify-full")
 }
 
-// countHosts counts a host once, although sslmode=prefer gives it a fallback without TLS.
-func countHosts(connectionConfig *pgconn.Config) int {
-	count, host, port := 1, connectionConfig.Host, connectionConfig.Port
-	for _, fallback := range connectionConfig.Fallbacks {
-		if fallback.Host != host || fallback.Port != port {
-			count, host, port = count+1, fallback.Host, fallback.Port
+// splitHosts returns a configuration for each host. With sslmode=prefer, that includes its fallback without TLS.
+func splitHosts(connectionConfig *pgconn.Config) (hostConfigs []*pgconn.Config) {
+	first := &pgconn.FallbackConfig{Host: connectionConfig.Host, Port: connectionConfig.Port, TLSConfig: connectionConfig.TLSConfig}
+	var last *pgconn.Config
+	for _, listed := range slices.Concat([]*pgconn.FallbackConfig{first}, connectionConfig.Fallbacks) {
+		if last != nil && listed.Host == last.Host && listed.Port == last.Port {
+			last.Fallbacks = append(last.Fallbacks, listed)
+			continue
 		}
+		last = new(*connectionConfig)
+		last.Host, last.Port, last.TLSConfig, last.Fallbacks = listed.Host, listed.Port, listed.TLSConfig, nil
+		hostConfigs = append(hostConfigs, last)
 	}
-	return count
+	return hostConfigs
 }
 
 // configureProxy leaves the resolution of the host to the proxy, if there is one.

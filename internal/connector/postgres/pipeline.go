@@ -31,6 +31,8 @@ type pipeline struct {
 	driver *pgconn.PgConn
 	// monitor is that of the transaction whose reply is being read, or nil.
 	monitor atomic.Pointer[source.Monitor]
+	// progressTime is when the last byte arrived, or the wait for a reply started.
+	progressTime atomic.Pointer[time.Time]
 	// isBroken is true while a reply is being read, and for good once one was left unread.
 	isBroken atomic.Bool
 
@@ -52,6 +54,9 @@ type monitoredReader struct {
 
 func (r monitoredReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.Reader.Read(buffer)
+	if byteCount > 0 {
+		r.pipeline.progressTime.Store(new(time.Now()))
+	}
 	if monitor := r.pipeline.monitor.Load(); monitor != nil {
 		(*monitor).RecordBytes(byteCount)
 	}
@@ -93,6 +98,7 @@ func (p *pipeline) run(ctx context.Context, request []byte, readRow func(firstCo
 	if p.isBroken.Load() {
 		return errPipelineBroken
 	}
+	p.progressTime.Store(new(time.Now()))
 	p.monitor.Store(&monitor)
 	defer p.monitor.Store(nil)
 	stop := context.AfterFunc(ctx, func() { _ = p.driver.Conn().SetDeadline(time.Now()) })

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,9 @@ type connector struct {
 	indexes atomic.Pointer[indexSet]
 	// checksStandby is true if verifyStandby precedes the statements of every request.
 	checksStandby bool
+	timelineCheck atomic.Pointer[timelineCheck]
+	// receiverByAddress holds the last receiverSighting of each standby.
+	receiverByAddress sync.Map
 	// changeCount counts the statements that have found the table changed.
 	changeCount atomic.Int64
 	accountKey  string
@@ -75,10 +79,8 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if err := configureProxy(connectionConfig, c.options.Proxy); err != nil {
 		return nil, settings.Errorf("", "%v", err)
 	}
-	if c.checksStandby = needsStandbyCheck(c.options.DSN, connectionConfig); c.checksStandby {
-		connectionConfig.ValidateConnect = validateStandby
-	}
-	c.hosts = &connpool.Hosts{Count: countHosts(connectionConfig), Dial: connectionConfig.DialFunc, SourceTimeout: environment.Timeout}
+	c.checksStandby = needsStandbyCheck(c.options.DSN, connectionConfig)
+	c.hosts = &connpool.Hosts{Count: len(splitHosts(connectionConfig)), Dial: connectionConfig.DialFunc, SourceTimeout: environment.Timeout}
 	c.scope = fmt.Sprintf("the table %s of the database %s on %s", c.options.Table,
 		cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.Host)
 	c.datasetName = fmt.Sprintf("%q %q", cmp.Or(connectionConfig.Database, connectionConfig.User), getSearchPath(connectionConfig.RuntimeParams))

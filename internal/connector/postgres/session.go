@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -50,6 +49,9 @@ type connection struct {
 	pipeline
 	connector *connector
 	lastTable atomic.Pointer[table]
+	// address is that of the socket. role is set only if the connector checks standbys.
+	address atomic.Pointer[string]
+	role    role
 }
 
 // session is one operation's use of a connection. Its table changes only when the session describes it again, so each of its
@@ -59,19 +61,13 @@ type session struct {
 	table *table
 }
 
-func (c *connector) openConnection(ctx context.Context, connectionConfig *pgconn.Config) (_ *connection, err error) {
-	opened := &connection{connector: c, pipeline: pipeline{settingByName: map[string]string{}}}
-	opened.driver, err = connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (*pgconn.PgConn, error) {
-		hostConfig := *connectionConfig
-		hostConfig.ConnectTimeout, hostConfig.DialFunc = cmp.Or(connectionConfig.ConnectTimeout, hostTimeout), dial
-		hostConfig.BuildFrontend = func(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
-			return pgproto3.NewFrontend(monitoredReader{reader, &opened.pipeline}, writer)
+func (c *connector) openConnection(ctx context.Context, connectionConfig *pgconn.Config) (*connection, error) {
+	opened, err := connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (*connection, error) {
+		dialer := hostDialer{connector: c, hostTimeout: hostTimeout, dial: dial}
+		if c.checksStandby {
+			return dialer.selectHost(ctx, splitHosts(connectionConfig))
 		}
-		driver, err := pgconn.ConnectConfig(ctx, &hostConfig)
-		if err != nil {
-			return nil, classifyConnectError(err)
-		}
-		return driver, nil
+		return dialer.logIn(ctx, connectionConfig)
 	})
 	if err != nil {
 		return nil, err
@@ -136,7 +132,7 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 		return classifyError(err)
 	}
 	defer profile.FromContext(ctx).StartRequest().End()
-	return s.run(ctx, request, func(firstColumn string, values [][]byte) error {
+	err = s.run(ctx, request, func(firstColumn string, values [][]byte) error {
 		if firstColumn == standbyLagsColumn {
 			return errStandbyLags
 		}
@@ -147,6 +143,10 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 		}
 		return readRow(values)
 	})
+	if err != nil && ctx.Err() != nil {
+		return cmp.Or(s.connector.hosts.EjectIfSilent(*s.address.Load(), *s.progressTime.Load()), err)
+	}
+	return err
 }
 
 func (s *session) encodeTransaction(statements []statement) (request []byte, err error) {
@@ -168,7 +168,7 @@ func (s *session) encodeTransaction(statements []statement) (request []byte, err
 	appendStatement(configureTransaction, strconv.AppendInt(nil, s.connector.timeout.Milliseconds(), 10),
 		strconv.AppendBool(nil, s.connector.options.RowSecurity), []byte(s.getClientEncoding()))
 	if s.connector.checksStandby {
-		appendStatement(verifyStandby)
+		appendStatement(verifyStandby, []byte(s.role.receiverPID))
 	}
 	for _, statement := range statements {
 		for _, name := range statement.disabledPlanTypes {
@@ -200,9 +200,6 @@ var failureBySQLState = map[string]source.Error{
 
 // classifyConnectError names the settings of dsn for a failure of TLS.
 func classifyConnectError(err error) error {
-	if errors.Is(err, errStandbyLags) {
-		return errStandbyLags
-	}
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return source.Errorf(api.SourceUnreachable, "the TLS certificate cannot be verified; set sslrootcert or sslmode in dsn")
 	}

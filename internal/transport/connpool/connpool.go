@@ -7,6 +7,7 @@ package connpool
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -119,8 +120,14 @@ func Use[C Connection, R any](ctx context.Context, pool *Pool[C], operation func
 	operationContext, cancelOperation := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		defer cancelOperation()
-		// The failure of an operation that was interrupted says nothing about the other connections.
-		defer func() { pool.release(resource, cmp.Or(operationContext.Err(), operationErr)) }()
+		defer func() {
+			// Any other failure of an operation that was interrupted says nothing about the other connections.
+			if errors.Is(operationErr, errSilentHost) {
+				pool.release(resource, operationErr)
+			} else {
+				pool.release(resource, cmp.Or(operationContext.Err(), operationErr))
+			}
+		}()
 		defer source.RecoverPanic(&operationErr)
 		result, operationErr = operation(operationContext, resource.Connection.(C))
 	}()

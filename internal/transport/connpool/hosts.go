@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
 
@@ -51,6 +52,29 @@ func Connect[C any](hosts *Hosts, connect func(hostTimeout time.Duration, dial D
 	return connection, err
 }
 
+// errSilentHost makes a pool replace all of its connections, although the operation that returns it was interrupted.
+var errSilentHost = source.Errorf(api.SourceUnreachable, "a host left a request unanswered")
+
+// EjectIfSilent is called when a request on a connection to address is interrupted. If the host has sent nothing for SourceTimeout since
+// progressTime and has an alternative, it is passed over as after a login that timed out, and the operation must return the error.
+func (h *Hosts) EjectIfSilent(address string, progressTime time.Time) error {
+	if h.Count == 1 || time.Since(progressTime) < h.SourceTimeout {
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.ejectHost(address)
+	return errSilentHost
+}
+
+// ejectHost is called with the mutex held.
+func (h *Hosts) ejectHost(address string) {
+	if h.ejectionTimeByAddress == nil {
+		h.ejectionTimeByAddress = map[string]time.Time{}
+	}
+	h.ejectionTimeByAddress[address] = time.Now()
+}
+
 // hostPass is one pass over the hosts. The mutex of Hosts guards it.
 type hostPass struct {
 	*Hosts
@@ -87,11 +111,8 @@ func (p *hostPass) startLogin(ctx context.Context, address string) (isEjected bo
 
 // endLogin ejects the host of the login in progress if its deadline has passed.
 func (p *hostPass) endLogin() {
-	if now := time.Now(); !p.deadline.IsZero() && !now.Before(p.deadline) {
-		if p.ejectionTimeByAddress == nil {
-			p.ejectionTimeByAddress = map[string]time.Time{}
-		}
-		p.ejectionTimeByAddress[p.address] = now
+	if !p.deadline.IsZero() && !time.Now().Before(p.deadline) {
+		p.ejectHost(p.address)
 		p.hasSilentHost = true
 	}
 	p.deadline = time.Time{}

@@ -90,7 +90,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K56 | An index with a read block behind an alias without a wildcard refuses the whole source. | Not examined. |
 | K57 | A list of numbers is up to 150 times slower than words on OpenSearch, and can time out. | [A request is three times as fast, and the list still selects most documents.](bugs/opensearch/opensearch-lists-time-out.md) |
 | K58 | With several hosts in a `dsn`, a failover to a lagging standby omits rows with no sign, unless `target_session_attrs=primary` is set. MySQL lists hosts in the same way. | A standby with a slow or silently broken link, and a MySQL replica without `read_only`, are not noticed. |
-| K59 | A database pool whose connections are all dead and busy waits for their timeouts. A host that accepts logins and hangs on queries is not passed over. | A fix is known. |
+| K59 | A database pool whose connections are all dead and busy waits for their timeouts. A host that accepts logins and hangs on queries is not passed over. | [Such a host is passed over](bugs/postgres/host-that-hangs-on-queries.md). A request on a dead connection still waits for its timeout. |
 | K62 | A false `pushdown`, `null_keys`, order, `response.max_results` or `credentials_check` loses rows with no sign. `check` tests only a sample, and a catch-up misses the rows of a false `pushdown` too. | No fix exists, or an attempt failed. |
 | K63 | A pushed text misses a word with markup, a soft hyphen, a zero-width character, a CJK line break or a Turkish i. | No fix exists, or an attempt failed. |
 | K64 | A pushed keyword misses an address inside `Name <address>` or a list. | No fix exists, or an attempt failed. |
@@ -113,7 +113,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K89 | Under an undeclared quota, a scan's page takes minutes and is refused with `timeout`. | Not examined. |
 | K90 | Groups of processes without a link, such as the two fleets of an upgrade, each use a source's whole `limits`. | Not examined. |
 | K91 | In a partition, each group sends at least one request at a time (11 in flight for a limit of 4 in one run). | Not examined. |
-| K92 | A source that goes on with a cancelled request exceeds `max_concurrency`. | Not examined. |
+| K92 | A source that goes on with a cancelled request exceeds `max_concurrency`. | PostgreSQL and [MySQL](bugs/mysql/abandoned-statements-exhaust-connections.md) end such a statement. An HTTP source can only be disconnected. |
 | K93 | Step 2 of a key rotation put 5 requests in flight for a limit of 4, in 3 of 5 runs before format 6. The fix was not kept, and the known issues omit it. | Not examined. |
 | K94 | With one slot, a slow download without byte ranges fails pages with `rate_limited`. | Not examined. |
 | K95 | Counts that exceed an undeclared quota with a long `Retry-After` delay other users' pages. | Not examined. |

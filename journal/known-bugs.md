@@ -7,7 +7,6 @@
 Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
 
 ### Paging
-- `TestWalksKeepTheRecordedOrderAndCost/kind/ordered_ids` failed 16 of 40 runs on a busy machine, with 594 to 598 requests for a limit of 596. About 50 speculative requests race with their cancellation.
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
 
 ### Connectors

@@ -66,6 +66,7 @@ A window of requests in flight for each site was rejected without a run. Each of
 
 - **`internal_error`.** The one page that got it ran on `19c98726`, which lacked `ecb161ac`: a stripe that was cut before the others began returned an unclassified error. That is the likely cause, since the log is lost. A reading of
   every error between the site client and the handler found no other path. Nor did 9,800 pages under overload, with small memory limits, 0.5% loss, and replicas that were killed and frozen.
+  Nor did two later runs of about 37,000 requests each, at up to five times the capacity, with two replicas killed and one frozen, without loss and with 1%.
 - **`invalid_response` for a healthy source.** One gateway cut 65 streams of one source. Its reader of that HTTP/2 connection had probably stalled past the timeout of a PING. A connection with unread input no longer counts as dead.
 - **A source that one replica could reach was named.** The other replica was late with its first replies, and so counted as down. It is now asked anyway, and a late request goes to a replica that has failed to reach
   its sources only after 2 s. With 12 copies of the test on three cores, 6 of 41 runs failed before, 1 of 62 with the first change, and none of 87 with both.
@@ -82,3 +83,17 @@ Later work has reduced [the cost of such a source](costly-sources.md), [the wait
 - Connections take the memory of requests. At full size, 7,400 of them left a gateway 54 MB of its 512 MiB for replies.
 - A gateway with a `memory_limit` of 128 MiB reached 206 to 217 MiB with 32 clients of rows of 200 to 750 KB, against 162 MiB on `75e3c777`. It keeps the default limit with 128 clients. The cause was not isolated.
   The buffers that encode and compress a block are not leased.
+
+## A shorter wait before shedding
+
+Four gateways with one core each got up to about four times their capacity, on a busy machine, in two alternating runs of each build.
+
+| The queue may last | Served, pages/s | p99 of the served pages | The slowest |
+| --- | --- | --- | --- |
+| **500 ms** | 390; 535 | 1.15; 1.20 s | 1.7; 2.0 s |
+| 150 ms | 415; 486 | 0.89; 0.96 s | 1.1; 1.2 s |
+
+The shorter wait was not kept. It leaves the p99 at three times the floor, and by its definition refuses bursts that are now served within half a second.
+
+An idle HTTP/1.1 connection took 20 KB of heap and stack, with or without TLS, so idle connections can take 30% of `memory_limit`. A bound of a quarter would be 6,250 connections at
+the default limit, below the 7,400 that a gateway had at full size. It would add handshakes there, which one machine cannot measure, and was not made.

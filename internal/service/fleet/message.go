@@ -42,6 +42,7 @@ const (
 	operationRequestVote
 	operationMeasureSilence
 	operationSiteRequest
+	operationClaimPool
 )
 
 type operation struct {
@@ -110,7 +111,9 @@ type result struct {
 	// WindowBytes accompanies Health.
 	WindowBytes int
 	Vote        voteReply
-	Silence     time.Duration
+	// NeedsPool answers operationClaimPool.
+	NeedsPool bool
+	Silence   time.Duration
 }
 
 // contentHeader is the first chunk of the reply to operationOpenContent.

@@ -52,6 +52,9 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 	switch asked := &received.Operation; asked.Kind {
 	case operationAcquirePermit:
 		return s.servePermit(ctx, exchange, call, asked.Rank)
+	case operationClaimPool:
+		sendResult(exchange, nil, &result{NeedsPool: s.pool.serveClaim()})
+		return nil
 	case operationRecordPage:
 		s.policy.RecordPage(asked.FirstByteDelay)
 		return nil

@@ -127,6 +127,9 @@ func (s *Source) sendToSource(ctx context.Context, asked *operation, readHop fun
 			return err
 		}
 	}
+	if s.sharesPool() {
+		defer s.usePool()()
+	}
 	err := callConnector()
 	if err == nil {
 		s.path.recordSuccess()

@@ -38,6 +38,7 @@ type Source struct {
 	positionFields    []string
 	declines          declineTable
 	path              networkPath
+	pool              sharedPool
 	pageLoad          forwardedLoad
 	nextReportTime    atomic.Pointer[time.Time]
 

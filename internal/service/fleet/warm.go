@@ -36,6 +36,10 @@ func (s *Source) KeepWarm(ctx context.Context) {
 		maxWarmRank = standbyCount
 		directPool.setActive(network.MarkMinimal(ctx), warmer, hasPool)
 	}
+	sharesPool := hasPool && s.sharesPool()
+	if sharesPool {
+		s.pool.start(ctx, warmer)
+	}
 	gauge := s.fleet.metrics.ownership.WithLabelValues(s.name)
 	var lingerEndTime time.Time
 	// The first intervals are short, so that the owners have their connections when the node becomes ready.
@@ -50,7 +54,11 @@ func (s *Source) KeepWarm(ctx context.Context) {
 			gauge.Set(0)
 		}
 		isSmallFleet := !s.isExclusive() && len(s.fleet.view.Load().addresses) <= maxWholePoolCount
-		ownerPool.setActive(ctx, warmer, hasPool && (isSmallFleet || rank <= maxWarmRank || time.Now().Before(lingerEndTime)))
+		if sharesPool {
+			s.updatePool(rank == 0, true)
+		} else {
+			ownerPool.setActive(ctx, warmer, hasPool && (isSmallFleet || rank <= maxWarmRank || time.Now().Before(lingerEndTime)))
+		}
 		_ = sleep.For(ctx, interval) // The loop's condition checks ctx.
 	}
 }

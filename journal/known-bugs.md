@@ -35,7 +35,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - Through gateways, overload still means a p99 of 2 to 3.5 s and up to 1,000 new connections a second at a site. One second had a p99 of 1.2 s, 8 s after replicas had frozen ([the fourth table](decisions/where-the-time-goes.md#past-the-main-load)).
 - Sources whose searched fields differ each bind the query, with no lease. A queued page counts 40 KiB however many sources it has.
 - Long OCR runs and long matching no longer name the source, but those searches were not seen to finish.
-- A reload, like a restart, can leave more database connections than `max_concurrency`.
 - `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` probably failed once at idle CPU priority. In 20 later runs its peak was 60 to 62 MiB of 64.
 
 ## Known at 62fbb870 and not closed
@@ -44,13 +43,12 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | --- | --- | --- |
 | K2 | A gateway with `memory_limit: 128MiB`, 32 clients and rows of 200 to 750 KB reaches 123 to 139 MiB if other processes take its cores, and 120 MiB otherwise. | [Fixed](bugs/gateway/gateway-blocks-exceed-memory-limit.md) but for that excess, which is [greater at smaller limits](bugs/gateway/overloaded-gateway-exceeds-small-memory-limit.md). |
 | K3 | Four concurrent exports of mails of 1 MB with colored logs took a node to 511 to 561 MiB at the default limit of 512, in 5 of 6 runs. Cause not established; no later measurement is recorded. | Not examined. |
-| K4 | At ten times its peak, a node serves only 13 to 32% of that peak, with a p99 of up to 27 times the floor, also without TLS and with HTTP/2. `overload_collapses_goodput` failed once (22%) beside other load. Cause not isolated. | Not examined. |
-| K5 | One valid request got `internal_error` under overload through gateways. The log was lost; a cut stripe (fixed in ecb161ac) is only the likely cause. | Not examined. |
+| K4 | At ten times its peak, a node with HTTP/2 clients serves 22 to 32% of that peak, which is a third to a half of what the cost of refusals allows. | [An attempt failed.](decisions/admission.md#ten-times-the-peak) |
+| K5 | One valid request got `internal_error` under overload through gateways. The log was lost; a cut stripe (fixed in ecb161ac) is only the likely cause. | [Three attempts did not reproduce it.](decisions/site-overload.md#failures-that-overload-caused) |
 | K7 | An internal test of `service/node` failed once. Its name was lost, and it did not recur. | Not examined. |
 | K8 | Before format 6: one bookmark once gave different rows twice in one state of the sources. The only guess, a failed fetch of the row list, is untested. | Not examined. |
 | K9 | Before format 6, seed 52: an unordered source behind a gateway gave `cursor_loop` for 5 s and then repeated a row unmarked. Cause not found. | Not examined. |
 | K10 | Before format 6, seed 9102: an unchanged row in a long run of unordered ties came `late` although no page was incomplete. Not traced. | Not examined. |
-| K11 | 5 or 6 requests were in flight for a limit of 4 in 7 of 163 runs, about a second after a fault had ended. One cause was fixed later; another run (555 ms after a fault) has none. | Not examined. |
 | K12 | Before format 6: an unordered source behind a gateway gave `source_changed` with no deletion (1 of 154 runs), and 2 of 2,000 counts behind a gateway gave `invalid_response` (one cause found). | Not examined. |
 | K13 | A row that is inserted, backdated or moved behind the position, or into a source that has ended, is missed. Only a catch-up finds it; `fedsearch search` and plain HTTP clients have none. | No fix exists, or an attempt failed. |
 | K14 | A delivered row whose key is edited to lie ahead comes again without `may_repeat`, for clients without a ledger. | No fix exists, or an attempt failed. |
@@ -105,15 +103,14 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K80 | An early token gives different rows for large files on processes with different `memory_limit`. | No fix exists, or an attempt failed. |
 | K82 | A resumed export of 0.3.0 or earlier reports a saved original as missing if its record was deleted. | No fix exists, or an attempt failed. |
 | K83 | No earlier release reads this one's tokens or gateway protocol, so a rollback loses every new bookmark and checkpoint, and a rolling update fails pages. | Breaks no promise. |
-| K84 | With TLS and HTTP/1.1 clients, a node collapses at ten times its peak: it serves 5 to 7% of the peak, and a second caller loses 63 to 81%. | A fix is known. |
-| K85 | Nodes that overload a source without `limits` can drop their bound on its queue, and a light caller waits 4.3 to 6.9 s instead of 2.5 (8 of 345 runs). | A fix is known. |
-| K86 | A gateway that lacks CPU queues for half a second before it sheds, and the p99 at full size was 2 to 4 s from 2,000 pages/s. With TLS, idle connections can take over a quarter of `memory_limit`. | [A saturated source](bugs/gateway/gateway-queues-for-saturated-source.md) and [a costly one](bugs/gateway/costly-source-bounds-federation.md) are fixed. |
+| K84 | With TLS and HTTP/1.1 clients at ten times its peak, a node's served pages wait seconds for a connection. With few descriptors, it still serves only 6 to 14% of the peak. | [The collapse is otherwise fixed.](bugs/operations/dials-of-overloading-clients-collapse-a-node.md) |
+| K85 | Without `peers`, more than about five nodes do not bound the queue of an overloaded source that has no `limits`. | [Fixed for fewer nodes, and with `peers`.](bugs/operations/many-nodes-do-not-bound-a-queue.md) |
+| K86 | A gateway that lacks CPU queues for half a second before it sheds, and the p99 at full size was 2 to 4 s from 2,000 pages/s. With TLS, idle connections can take over a quarter of `memory_limit`. | [A saturated source](bugs/gateway/gateway-queues-for-saturated-source.md) and [a costly one](bugs/gateway/costly-source-bounds-federation.md) are fixed. [A shorter wait](decisions/site-overload.md#a-shorter-wait-before-shedding) was not kept. |
 | K87 | A source that times out on one replica fails the pages in flight. A download from a newly frozen replica waits for its timeout. One replica's 503 with `Retry-After` pauses the whole source. | Downloads are fixed. |
 | K89 | Under an undeclared quota, a scan's page takes minutes and is refused with `timeout`. | Not examined. |
 | K90 | Groups of processes without a link, such as the two fleets of an upgrade, each use a source's whole `limits`. | Not examined. |
 | K91 | In a partition, each group sends at least one request at a time (11 in flight for a limit of 4 in one run). | Not examined. |
 | K92 | A source that goes on with a cancelled request exceeds `max_concurrency`. | PostgreSQL and [MySQL](bugs/mysql/abandoned-statements-exhaust-connections.md) end such a statement. An HTTP source can only be disconnected. |
-| K93 | Step 2 of a key rotation put 5 requests in flight for a limit of 4, in 3 of 5 runs before format 6. The fix was not kept, and the known issues omit it. | Not examined. |
 | K94 | With one slot, a slow download without byte ranges fails pages with `rate_limited`. | Not examined. |
 | K95 | Counts that exceed an undeclared quota with a long `Retry-After` delay other users' pages. | Not examined. |
 | K96 | Resuming can be slow, and the manual lists the missed targets. No run had over 200 nodes, where the brief names up to 1,000 machines. | [The p99 is twice the floor over 60 uneven sources, and 1.3 to 1.5 times through sites.](decisions/where-the-time-goes.md#the-fourth-table) |

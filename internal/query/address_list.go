@@ -73,11 +73,6 @@ func rewriteAddressLists(text string) (rewrittenText, error) {
 	var copiedOffset, builtLength int
 	var hasChangedReading bool
 	listBounds := listPattern.FindAllIndex(classes, -1)
-	for _, bounds := range listBounds {
-		if isExclusionAboveAddress(text, tokens[:bounds[0]], tokens[bounds[0]:bounds[1]]) {
-			bounds[0] = bounds[1] - 1
-		}
-	}
 	err := checkLists(text, tokens, classes, listBounds)
 	for _, bounds := range listBounds {
 		before, list, listClasses := tokens[:bounds[0]], tokens[bounds[0]:bounds[1]], classes[bounds[0]:bounds[1]]

@@ -19,8 +19,6 @@ const (
 	maxAddressSpaceCount   = 2
 	maxScopedBoundaryCount = 1
 	maxListNoteCount       = 10
-	// maxTypedBoundaryCount replaces maxListBoundaryCount for lines that may be typed, and to which no NOT or field of lists applies.
-	maxTypedBoundaryCount = 19
 	// maxItemWordCount is the mean number of words on a line, and between commas, above which lines are a passage of text, and no list.
 	maxItemWordCount = 4
 )
@@ -144,7 +142,7 @@ func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
 	if isScoped && run[0].isList() && commaCount > 0 {
 		boundaryCount++
 	}
-	isLong := boundaryCount-commaCount > getMaxBoundaryCount(run) || countByBoundary[boundarySpace] > maxAddressSpaceCount
+	isLong := boundaryCount-commaCount > maxListBoundaryCount || countByBoundary[boundarySpace] > maxAddressSpaceCount
 	isScopedList := isScoped && boundaryCount > maxScopedBoundaryCount && !mayBeSeparateTerms(run, isOnOwnLine && boundaryCount == countByBoundary[boundaryLineBreak])
 	switch {
 	case p.isNewQuery && (isLong || isScopedList) && !isPassage(run, countByBoundary):
@@ -154,14 +152,6 @@ func (p *parser) checkRun(run []conjunct, isOnOwnLine bool) error {
 		p.notes = appendDistinct(p.notes, describeBoundary(left, right))
 	}
 	return nil
-}
-
-// getMaxBoundaryCount returns the number of line breaks above which run is refused.
-func getMaxBoundaryCount(run []conjunct) int {
-	if first := run[0].terms[0]; hasTypedLines(run) && !first.isNegated && !isListedField(first.field) {
-		return maxTypedBoundaryCount
-	}
-	return maxListBoundaryCount
 }
 
 // isBrokenList reports whether one boundary suffices to refuse a query: it lies in a list of addresses, or among the values of a
@@ -189,20 +179,16 @@ func mayBeSeparateTerms(run []conjunct, isOnOwnLine bool) bool {
 	first := run[0].terms[0]
 	hasAddress := func(operand conjunct) bool { return operand.terms[0].isAddress() }
 	hasTextSyntax := func(operand conjunct) bool { return strings.ContainsAny(operand.text, `"“*?`) }
-	isTyped := run[0].endsLine() && !run[0].isList() && hasTypedLines(run) && (!first.isNegated || !isListedField(first.field))
+	// A pasted row of a spreadsheet has tabs, and a column of names or ids has capitals, digits or punctuation.
+	hasTab := func(operand conjunct) bool { return strings.Contains(operand.text, "\t") }
+	hasTypedLines := run[0].endsLine() && !slices.ContainsFunc(run, hasTab) && hasLowerCaseLine(run)
 	switch {
 	case run[0].isPlain():
 		return false
-	case isOnOwnLine, isTyped, first.isAddress() && !slices.ContainsFunc(run[1:], hasAddress):
+	case isOnOwnLine, hasTypedLines && !first.isNegated && !run[0].isList(), first.isAddress() && !slices.ContainsFunc(run[1:], hasAddress):
 		return true
 	}
 	return !first.isNegated && (!isListedField(first.field) || !hasTextSyntax(run[0]) && slices.ContainsFunc(run[1:], hasTextSyntax))
-}
-
-// hasTypedLines reports whether the lines of run may be typed. A pasted row of a spreadsheet has tabs, and a column of names or ids has
-// capitals, digits or punctuation.
-func hasTypedLines(run []conjunct) bool {
-	return hasLowerCaseLine(run) && !slices.ContainsFunc(run, func(operand conjunct) bool { return strings.Contains(operand.text, "\t") })
 }
 
 // isPassage reports whether run is text that is wrapped over several lines.

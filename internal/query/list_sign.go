@@ -6,7 +6,7 @@ import (
 )
 
 // A minus before a column of addresses excludes all of them. Two addresses may also be an excluded and a required term on lines of
-// their own, so either reading of a pair has a note.
+// their own, so a pair has a note.
 
 // findListSign returns the minus or the ~ directly before first, the first token of a list, or "".
 func findListSign(before []listToken, first listToken) string {
@@ -30,12 +30,6 @@ func startsWithQuote(text string, token listToken) bool {
 func isAddressPair(text string, list []listToken) bool {
 	return len(list) == 3 && isAnyClass(list[0].class, "AM") && isAnyClass(list[2].class, "AM") &&
 		strings.ContainsAny(text[list[1].start:list[1].end], lineBreaksAndTab)
-}
-
-// isExclusionAboveAddress reports whether list is a pair whose minus starts a line, as in a query with one term on each line.
-func isExclusionAboveAddress(text string, before, list []listToken) bool {
-	return isMinus(findListSign(before, list[0])) && isAddressPair(text, list) && list[0].class == classAddress && list[2].class == classAddress &&
-		!startsWithQuote(text, list[0]) && strings.ContainsAny(text[list[1].start:list[1].end], "\r\n") && (len(before) == 1 || before[len(before)-2].class == classLineBreakOrTab)
 }
 
 // noteExcludedPair adds a note if terms, the operand of a minus that has just been parsed, are two addresses on consecutive lines.

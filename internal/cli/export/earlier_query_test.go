@@ -10,12 +10,12 @@ import (
 )
 
 func TestCatchUpRestatesAQueryThatANewSearchMayNotHave(t *testing.T) {
-	const typed = "-Draft\nKickback\nBribe"
+	const typed = "-draft\nkickback\nbribe"
 	f := newChangedExport(t, "rows.jsonl", func(f *fixture) { f.Request.Query = typed })
 	exportRequestCount := len(f.handler.ListRequests())
 	assert.Equal(t, typed, f.handler.ListRequests()[0].Query)
 	f.runExport()
-	assert.Equal(t, "-Draft\nAND Kickback\nBribe", f.handler.ListRequests()[exportRequestCount].Query)
+	assert.Equal(t, "-draft\nAND kickback\nbribe", f.handler.ListRequests()[exportRequestCount].Query)
 }
 
 func TestCatchUpRefusesAnEarlierExportWhoseQueryHasAnotherReadingNow(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/transport/httpsource"
 )
 
 // entry is one row as the API lists it.
@@ -44,18 +45,39 @@ func newKeysetBatch(entries []entry, isLast bool, limit int) *batch {
 	return result
 }
 
+// buildDrafts charges memory, which may be nil, for the converted HTML of entries, and checks ctx with each charge.
+func (c *connector) buildDrafts(ctx context.Context, entries []entry, memory source.MemoryAccount) (drafts []*rowDraft, err error) {
+	const reservationBytes = 256 << 10
+	drafts = make([]*rowDraft, len(entries))
+	unreservedBytes := 0
+	for index, listedRow := range entries {
+		if drafts[index], err = listedRow.buildDraft(cmp.Or(listedRow.owner, c)); err != nil {
+			return nil, err
+		}
+		if unreservedBytes += drafts[index].convertedBytes; unreservedBytes < reservationBytes {
+			continue
+		}
+		if ctx.Err() != nil {
+			return nil, httpsource.NewTimeoutError()
+		}
+		if memory != nil {
+			if err := memory.Reserve(unreservedBytes); err != nil {
+				return nil, err
+			}
+		}
+		unreservedBytes = 0
+	}
+	return drafts, nil
+}
+
 // emitBatch completes the rows of listed by their details, yields them, and returns the cursor that follows them.
 func (c *connector) emitBatch(ctx context.Context, request source.PageRequest, listed *batch, yield func(*source.Row) error) (source.Cursor, error) {
 	if err := c.checkScopeColumns(ctx); err != nil {
 		return source.Cursor{}, err
 	}
-	drafts := make([]*rowDraft, len(listed.entries))
-	for index, listedRow := range listed.entries {
-		var err error
-		drafts[index], err = listedRow.buildDraft(cmp.Or(listedRow.owner, c))
-		if err != nil {
-			return source.Cursor{}, err
-		}
+	drafts, err := c.buildDrafts(ctx, listed.entries, request.Memory)
+	if err != nil {
+		return source.Cursor{}, err
 	}
 	if slices.Contains(request.Residual.ListFields(), query.UnsearchablePartsField) {
 		if err := c.noteMigratedAuthors(ctx, request.Memory, drafts...); err != nil {

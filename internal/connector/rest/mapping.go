@@ -236,6 +236,7 @@ func (d *rowDraft) convertValue(member memberMapping, found gjson.Result) string
 // convertHTML returns the text of document, and keeps its other readings for the field called fieldName.
 func (d *rowDraft) convertHTML(fieldName, document string) string {
 	text, _ := htmltext.Read(document)
+	d.convertedBytes += len(text.Value) + len(text.Alternatives)*reading.AlternativeBytes
 	if len(text.Alternatives) > 0 {
 		d.readings.Add(match.Readings{fieldName: {Passages: []reading.Text{text}}})
 	}

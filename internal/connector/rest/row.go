@@ -34,6 +34,8 @@ type rowDraft struct {
 	unsearchedFields  []string
 	// readings holds whole texts until fitTexts has reduced it to what the filter needs.
 	readings match.Readings
+	// convertedBytes is the memory of the results of convertHTML.
+	convertedBytes int
 	// isTruncated is true once fitTexts has shortened the arrays.
 	isTruncated bool
 	// detailMask has bit i set if the detail at index i takes a request for this row.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/base/heapgate"
 	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
@@ -178,6 +179,9 @@ func (d Document) encode(row *record.Record, isTruncated bool) error {
 	byteCount := len(d.ID)
 	for _, member := range d.Members {
 		byteCount += memberOverheadBytes + member.countBytes()
+	}
+	if byteCount > match.WindowBytes {
+		heapgate.WaitForCollector(2 * byteCount) // Escapes can double it.
 	}
 	builder.Grow(byteCount + byteCount/bytesPerEscape)
 	builder.Reset(d.ID)

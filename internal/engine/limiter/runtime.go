@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	runtimemetrics "runtime/metrics"
+
+	"github.com/fedsearch/fedsearch/internal/base/heapgate"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	bytesPerGoroutine = 24 << 10
 )
 
+// WaitForCollector is heapgate.WaitForCollector.
+func WaitForCollector(byteCount int) { heapgate.WaitForCollector(byteCount) }
+
 // processSample is the state after the last garbage collection.
 type processSample struct {
 	goroutineCount int
@@ -31,7 +36,7 @@ type processSample struct {
 // connections of clients and to sources, which number thousands exactly when the node is short of memory.
 // It is measured after each garbage collection, so it also corrects the estimates of the leases.
 func (l *Limiter) TrackProcess(ctx context.Context) {
-	_, runtimeLimit := readRuntimeMemory()
+	_, runtimeLimit := heapgate.ReadRuntimeMemory()
 	l.setRuntimeLimit(runtimeLimit)
 	// The cleanup of an unreachable object runs after the next collection. Polling would wake an idle node.
 	runtime.AddCleanup(new(*byte), func(ctx context.Context) {

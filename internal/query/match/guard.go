@@ -3,11 +3,15 @@ package match
 import (
 	"bytes"
 	"context"
+
+	"github.com/fedsearch/fedsearch/internal/base/heapgate"
 )
 
 const (
 	// latticeBytesPerAlternative is the memory of matching a window, in all the forms that its predicates compare.
 	latticeBytesPerAlternative = 600
+	// windowCopyCount is about how often the matching of a window copies its text.
+	windowCopyCount = 4
 	// maxUnchargedAlternativeCount keeps an ordinary text from raising the charge of its request.
 	maxUnchargedAlternativeCount = 1000
 )
@@ -83,18 +87,19 @@ func (r guardedReader) ReadRune() (character rune, byteCount int, err error) {
 	return character, byteCount, err
 }
 
-// runWindow calls matchWindow unless g has an error, and reports whether it did.
-func (g *Guard) runWindow(alternativeCount int, matchWindow func()) bool {
+// runWindow calls matchWindow for a window of byteCount bytes unless g has an error, and reports whether it did.
+func (g *Guard) runWindow(byteCount, alternativeCount int, matchWindow func()) bool {
 	if g != nil && g.err == nil {
 		g.err = g.ctx.Err()
 	}
 	if g != nil && g.err == nil && alternativeCount > maxUnchargedAlternativeCount {
-		byteCount := alternativeCount * latticeBytesPerAlternative
-		if g.err = g.memory.Reserve(byteCount); g.err == nil {
-			defer g.memory.Release(byteCount)
+		latticeBytes := alternativeCount * latticeBytesPerAlternative
+		if g.err = g.memory.Reserve(latticeBytes); g.err == nil {
+			defer g.memory.Release(latticeBytes)
 		}
 	}
 	if g.Err() == nil {
+		heapgate.WaitForCollector(windowCopyCount*byteCount + alternativeCount*latticeBytesPerAlternative)
 		matchWindow()
 	}
 	return g.Err() == nil

@@ -10,6 +10,9 @@ import (
 	"github.com/fedsearch/fedsearch/internal/record"
 )
 
+// markupByteCost is the cost of rendering one byte, in the unit of sliceCost.
+const markupByteCost = 16
+
 // addMarkupField records the field of a predicate with ReadsMarkup.
 func (c *compiler) addMarkupField(predicate *query.Predicate) {
 	if predicate.ReadsMarkup && !slices.Contains(c.markupFields, predicate.Field) {
@@ -27,6 +30,9 @@ func (m *Matcher) renderMarkup(members []record.Member, readings Readings, buffe
 		}
 		if index < 0 || !markup.MayOccurInJSON(members[index].Value) {
 			continue
+		}
+		if len(members[index].Value) > maxUnguardedScalarBytes { // The text is rendered also after an error, or NOT could reject the row.
+			m.guard.admitWork(len(members[index].Value) * markupByteCost)
 		}
 		displayed, passages := renderValue(members[index].Value, buffers)
 		if passages == nil {

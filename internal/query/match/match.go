@@ -12,6 +12,7 @@ package match
 import (
 	"sync"
 
+	"github.com/fedsearch/fedsearch/internal/base/heapgate"
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/record"
 )
@@ -123,6 +124,9 @@ func (m *Matcher) Evaluate(row *record.Record) Result {
 }
 
 func (m *Matcher) evaluateValues(row *record.Record, readings Readings) truthValue {
+	if len(row.JSON) > WindowBytes {
+		heapgate.WaitForCollector(windowCopyCount * len(row.JSON))
+	}
 	state := m.startEvaluation(row, readings)
 	defer state.release()
 	result := m.root.evaluate(state)

@@ -245,7 +245,7 @@ func (f *PassageFinder) splitWindows(text reading.Text, findAlternatives func(st
 			end = start + len(window.Value)
 			f.alternativeCount += len(window.Alternatives)
 			f.exceedsLimit = hasExcessAlternatives(window) || f.alternativeCount > maxAlternativeCount || !f.Guard.admitBytes(len(window.Value)) ||
-				!f.Guard.runWindow(len(window.Alternatives), func() {
+				!f.Guard.runWindow(len(window.Value), len(window.Alternatives), func() {
 					if isDone = !yield(window) || end == len(text.Value); !isDone {
 						start += f.findOverlap(window, findExit(text, end)-start)
 					}

@@ -1,4 +1,4 @@
-package limiter
+package heapgate
 
 import (
 	"runtime"

@@ -1,4 +1,5 @@
-package limiter
+// Package heapgate holds allocations back while garbage keeps the process above its memory limit.
+package heapgate
 
 import (
 	"runtime"
@@ -35,18 +36,18 @@ func (g *collectorGate) wait(byteCount int64) {
 		return
 	}
 	var creditBytes int64
-	if usedBytes, limit := readRuntimeMemory(); usedBytes > limit {
+	if usedBytes, limit := ReadRuntimeMemory(); usedBytes > limit {
 		runtime.GC()
 		// Live memory above the limit, as under a low GOMEMLIMIT, must not force a collection at every check.
-		if usedBytes, _ = readRuntimeMemory(); usedBytes > limit {
+		if usedBytes, _ = ReadRuntimeMemory(); usedBytes > limit {
 			creditBytes = usedBytes / 8
 		}
 	}
 	g.uncheckedBytes.Store(-creditBytes)
 }
 
-// readRuntimeMemory returns the memory that the runtime cannot release without a collection, and its limit.
-func readRuntimeMemory() (usedBytes, limit int64) {
+// ReadRuntimeMemory returns the memory that the runtime cannot release without a collection, and its limit.
+func ReadRuntimeMemory() (usedBytes, limit int64) {
 	samples := []runtimemetrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/gc/gomemlimit:bytes"},

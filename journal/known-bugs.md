@@ -27,22 +27,17 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - `download.py` has no lock on Windows.
 
 ### Limits and access
-- The rate of new scans on one node is 22 pages/s, where d9fd47e2 had 32 ([the collapse](bugs/operations/burst-of-new-scans-collapses-a-node.md)).
+- The rate of new scans on one node was 22 pages/s, where d9fd47e2 had 32. Scans now get more memory, but [no run on an idle machine shows the result](bugs/operations/burst-of-new-scans-collapses-a-node.md#the-share-of-the-scans).
 - The larger lease of new scans lowered their simulated rate at 512 MiB from 34 to 23 pages/s. One disturbed run of `BenchmarkOverload` then had a peak of 16 scans a second, against 21 to 24 with 62fbb870.
 - A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870, mostly for the hop through a source's owner.
 - A word scan of a large Maildir [has about half of its earlier speed](bugs/imap/open-folder-resets-rotated-index.md).
 - Rows that are purged before an offset make each resume read a full reply, which [saturates a slow link](decisions/longer-reads.md).
 - Through gateways, overload still means a p99 of 2 to 3.5 s and up to 1,000 new connections a second at a site. One second had a p99 of 1.2 s, 8 s after replicas had frozen ([the fourth table](decisions/where-the-time-goes.md#past-the-main-load)).
-- Sources whose searched fields differ each bind the query, with no lease. A queued page counts 40 KiB however many sources it has.
-- Long OCR runs and long matching no longer name the source, but those searches were not seen to finish.
-- `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` probably failed once at idle CPU priority. In 20 later runs its peak was 60 to 62 MiB of 64.
 
 ## Known at 62fbb870 and not closed
 
 | No. | What happens | State |
 | --- | --- | --- |
-| K2 | A gateway with `memory_limit: 128MiB`, 32 clients and rows of 200 to 750 KB reaches 123 to 139 MiB if other processes take its cores, and 120 MiB otherwise. | [Fixed](bugs/gateway/gateway-blocks-exceed-memory-limit.md) but for that excess, which is [greater at smaller limits](bugs/gateway/overloaded-gateway-exceeds-small-memory-limit.md). |
-| K3 | Four concurrent exports of mails of 1 MB with colored logs took a node to 511 to 561 MiB at the default limit of 512, in 5 of 6 runs. Cause not established; no later measurement is recorded. | Not examined. |
 | K4 | At ten times its peak, a node with HTTP/2 clients serves 22 to 32% of that peak, which is a third to a half of what the cost of refusals allows. | [An attempt failed.](decisions/admission.md#ten-times-the-peak) |
 | K5 | One valid request got `internal_error` under overload through gateways. The log was lost; a cut stripe (fixed in ecb161ac) is only the likely cause. | [Three attempts did not reproduce it.](decisions/site-overload.md#failures-that-overload-caused) |
 | K7 | An internal test of `service/node` failed once. Its name was lost, and it did not recur. | Not examined. |
@@ -77,7 +72,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K39 | Neither found nor listed: a phrase in a wrapped cell of a text table without rules, in a JSON array of fragments, or interrupted in every reading of a PDF; the words of two touching PDF cells. | Ruled tables and split strings are fixed. Further readings would add more false matches than finds. |
 | K40 | Neither found nor listed: a compressed file in a hex dump, touching fields of other record formats, and unreadable base64 below 4 KiB. | Quoted base64, UTF-7, HZ, Punycode, text in dumps and tags inside a word are fixed. |
 | K41 | If an HTTP source answers a download with status 200 and an error in XML (on S3 also JSON), that error is searched in place of the file, with no sign. | An error with an `ETag` or `Last-Modified` is still searched in place of an object. |
-| K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. HTML in REST fields and stored markup are neither charged nor cancellable; an HTML body peaks at eight times its size, with at most 5.5 charged. | A fix is known. |
+| K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. Stored markup is not charged, and an HTML body peaks at eight times its size, with at most 5.5 charged. | [HTML in REST fields, and the cancellation of markup, are fixed.](bugs/operations/converted-html-outside-the-account.md) |
 | K44 | In `interleave`, a delivered mail that is moved to a later folder comes again under a new id, unmarked. | [Fixed for exports](bugs/export/moved-mail-is-exported-twice-unmarked.md). No fix exists for a token alone. |
 | K48 | A link without `uid_validity` opens another mail after the only folder was replaced. | No fix exists, or an attempt failed. |
 | K52 | Gmail's download budget starts at zero after a restart or a change of owner, so Google can still suspend the account. | [An attempt failed](bugs/imap/download-budget-after-a-restart.md). |
@@ -107,7 +102,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K85 | Without `peers`, more than about five nodes do not bound the queue of an overloaded source that has no `limits`. | [Fixed for fewer nodes, and with `peers`.](bugs/operations/many-nodes-do-not-bound-a-queue.md) |
 | K86 | A gateway that lacks CPU queues for half a second before it sheds, and the p99 at full size was 2 to 4 s from 2,000 pages/s. With TLS, idle connections can take over a quarter of `memory_limit`. | [A saturated source](bugs/gateway/gateway-queues-for-saturated-source.md) and [a costly one](bugs/gateway/costly-source-bounds-federation.md) are fixed. [A shorter wait](decisions/site-overload.md#a-shorter-wait-before-shedding) was not kept. |
 | K87 | A source that times out on one replica fails the pages in flight. A download from a newly frozen replica waits for its timeout. One replica's 503 with `Retry-After` pauses the whole source. | Downloads are fixed. |
-| K89 | Under an undeclared quota, a scan's page takes minutes and is refused with `timeout`. | Not examined. |
 | K90 | Groups of processes without a link, such as the two fleets of an upgrade, each use a source's whole `limits`. | Not examined. |
 | K91 | In a partition, each group sends at least one request at a time (11 in flight for a limit of 4 in one run). | Not examined. |
 | K92 | A source that goes on with a cancelled request exceeds `max_concurrency`. | PostgreSQL and [MySQL](bugs/mysql/abandoned-statements-exhaust-connections.md) end such a statement. An HTTP source can only be disconnected. |

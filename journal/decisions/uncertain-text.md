@@ -97,8 +97,8 @@ exhausted depends only on the document. Charging without a bound would again let
 So a text beyond its budget gets one alternative, `reading.Unlisted`, that makes every term a possible match. A flag on `reading.Text` would have had to pass through every function that joins or trims one.
 Six regular expressions that ran over whole texts became loops, and seeded tests compare those with the expressions. The text fields of a REST row now have a guard too.
 
-What remains: a header of 1 MiB takes up to 0.7 s without a test of the context, and about 13 MB outside the account. The conversion of HTML in a REST field and the markup of a stored row are bounded,
-but neither charged nor cancellable. A body in HTML or in a legacy charset peaks at up to eight times its size, of which three to five and a half are charged.
+What remains: a header of 1 MiB takes up to 0.7 s without a test of the context, and about 13 MB outside the account. The markup of a stored row is bounded,
+but not charged. A body in HTML or in a legacy charset peaks at up to eight times its size, of which three to five and a half are charged.
 
 ## A second set of inputs
 About 100 new files and mails, with one to three queries each, were tried through a directory source. Most misses were of four kinds, and each became alternatives:

@@ -1,11 +1,8 @@
-# Concurrent exports of large mails with colors exceed `memory_limit`
+# Concurrent exports of large mails with colors exceeded `memory_limit`
 
 - **Found by:** an independent test of [decoded copies](proximity-between-mail-passages.md).
-- **How it showed:** Four concurrent exports read 60 mails of colored logs of up to 1 MB from Dovecot, on 32 busy cores, with the default of 512 MiB. The peak resident
-  memory was 511 to 561 MiB, and above the limit in 5 of 6 runs. With 7bad3e9 it was 481 to 525 MiB, and above in 2 of 6. No export failed.
-  Without the colors, or with `GOMAXPROCS=4`, it was below 500 MiB in every run.
-- **Cause:** Not established. The live heap was at most 295 MB, so the excess is probably garbage. An IMAP request is charged three times the size of a message,
-  and the passages and the copy of its body get no further charge once they are extracted.
-- **Fix:** Open, and not attempted. A higher charge would refuse exports that now succeed.
-- **Cost:** None.
-- **Test:** None. The peak depends on the timing of the garbage collector, so a test that is expected to fail would sometimes pass.
+- **How it showed:** Four concurrent exports of mails with colored logs of up to 1 MB took a node to 511 to 561 MiB at the default of 512, on 32 busy cores. With a limit of 128 MiB, and 32 threads on two cores, it reached 192 MiB.
+- **Cause:** The excess was garbage. Matching and encoding copy a text several times, and only a reservation above a request's earlier peak waited for an overdue collection.
+- **Fix:** Each window, and the encoding and the evaluation of a row above 128 KiB, wait for that collection too. Two runs at 128 MiB peaked at 124 and 125 MiB. The default limit was not measured again.
+- **Cost:** None while the process is within the runtime's limit.
+- **Test:** `TestAllocationWaitsForACollectionOnlyAboveTheRuntimeLimit` covers the wait. No test covers the peak, which depends on the timing of the collector.

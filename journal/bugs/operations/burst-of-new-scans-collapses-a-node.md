@@ -25,4 +25,17 @@ These runs alternated the builds on 32 cores. The host withheld up to 7% of the 
 are idle. A page keeps 64 bytes for each of its 92,000 scanned rows until its row list is built, where d9fd47e2 kept 48. Freeing the rows that did not match with their batch is the next thing to try.
 A cache of the compressed source names was tried first and dropped, because the plan is compressed too.
 
-The queue still counts 40 KiB for each waiting page, which is too little for a search of 1,000 sources. Counts, exports and explanations plan without this bound.
+## The share of the scans
+
+In a heap profile, the 5,000 connections and the pages that were being planned lowered the capacity from 230 MiB to about 125. The scans got 62% of that, and held 66 to 85 MiB while no other page wanted the rest.
+They may now use all but an eighth of the capacity and twice what other pages hold, up to their 28% of `memory_limit`, and held 104 to 142 MiB (`TestScansUseTheLoweredCapacityThatCheapPagesDoNot`).
+
+The gain in the rate is not established. These runs alternated on 32 cores with a load average of 45 to 105.
+
+| Build | Pages/s | Peak, MiB |
+| --- | --- | --- |
+| d9fd47e2 | 9.7, 15.6, 0.6 | 469 to 611 |
+| the earlier share | 9.2, 8.6, 25.1, 18.3 | 465 to 486 |
+| the larger share | 14.2, 22.9, 21.8 | 470 to 475 |
+
+Planning the pages that are then refused took 28% of the CPU time and about 35 MB. Refusing a scan before its plan, when its account already fills the queue, is the next thing to try.

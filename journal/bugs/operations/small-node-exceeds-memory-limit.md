@@ -1,4 +1,4 @@
-# A small node with many clients exceeds its memory limit (open)
+# A small node with many clients exceeds its memory limit
 
 - **Found by:** a run of `pushed-peak` with 2,500 walks on two nodes of 128 MiB and 2 cores, on a loaded machine.
 - **Symptom:** A node peaked at 130 MiB in the last release, and at 136 to 142 MiB in three later runs. Every unserved page was a
@@ -19,5 +19,5 @@
 - **Cost:** Beyond about 8,400 busy connections at 512 MiB, a new connection is closed. A burst gets `overloaded` sooner.
 - **Test:** `TestBusyConnectionsAreBoundedByMemory`, `TestBurstOfGoroutinesLowersTheCapacityBeforeTheNextCollection`,
   `TestCriticalLiveMemoryLowersTheCapacityInOneSample`, `TestNewConnectionsWaitForTheCollectorAboveTheMemoryLimit`.
-  `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` is marked as expected to
-  fail.
+  `TestSmallNodeWithManyClientsStaysWithinMemoryLimit` peaks at 54 to 55 MiB of 64
+  since [the runtime's limit leaves more for the executable](../gateway/overloaded-gateway-exceeds-small-memory-limit.md).

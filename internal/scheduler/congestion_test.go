@@ -136,9 +136,9 @@ func TestSlowSourceWithScatteredLatenciesServesEveryRead(t *testing.T) {
 			p, s := newPolicy(config.Source{}, 1), newModelSource(conditions{roundTrip: 100 * time.Millisecond, latencyStep: step})
 			var calls sync.WaitGroup
 			offerLoad(&calls, p, s, "busy", 10, latencyStepTime)
-			s.mutex.Lock()
+			calls.Wait()
+			synctest.Wait()
 			s.jitter = 2500 * time.Millisecond
-			s.mutex.Unlock()
 			slow := offerLoad(&calls, p, s, "busy", 10, 90*time.Second)
 			calls.Wait()
 			assert.Zero(t, slow.failedCount, step)

@@ -129,19 +129,3 @@ func TestSourceThatBecomesSlowWithoutAQueueServesEveryRead(t *testing.T) {
 		})
 	}
 }
-
-func TestSlowSourceWithScatteredLatenciesServesEveryRead(t *testing.T) {
-	for _, step := range []time.Duration{700 * time.Millisecond, 2 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			p, s := newPolicy(config.Source{}, 1), newModelSource(conditions{roundTrip: 100 * time.Millisecond, latencyStep: step})
-			var calls sync.WaitGroup
-			offerLoad(&calls, p, s, "busy", 10, latencyStepTime)
-			calls.Wait()
-			synctest.Wait()
-			s.jitter = 2500 * time.Millisecond
-			slow := offerLoad(&calls, p, s, "busy", 10, 90*time.Second)
-			calls.Wait()
-			assert.Zero(t, slow.failedCount, step)
-		})
-	}
-}

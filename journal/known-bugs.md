@@ -27,6 +27,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - `download.py` has no lock on Windows.
 
 ### Limits and access
+- A healthy source without `limits` whose latency varies by seconds [can be taken for a queue](bugs/operations/many-nodes-do-not-bound-a-queue.md), which fails up to 4% of its reads.
 - The rate of new scans on one node was 22 pages/s, where d9fd47e2 had 32. Scans now get more memory, but [no run on an idle machine shows the result](bugs/operations/burst-of-new-scans-collapses-a-node.md#the-share-of-the-scans).
 - The larger lease of new scans lowered their simulated rate at 512 MiB from 34 to 23 pages/s. One disturbed run of `BenchmarkOverload` then had a peak of 16 scans a second, against 21 to 24 with 62fbb870.
 - A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870, mostly for the hop through a source's owner.
@@ -44,6 +45,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K8 | Before format 6: one bookmark once gave different rows twice in one state of the sources. The only guess, a failed fetch of the row list, is untested. | Not examined. |
 | K9 | Before format 6, seed 52: an unordered source behind a gateway gave `cursor_loop` for 5 s and then repeated a row unmarked. Cause not found. | Not examined. |
 | K10 | Before format 6, seed 9102: an unchanged row in a long run of unordered ties came `late` although no page was incomplete. Not traced. | Not examined. |
+| K11 | One run of `TestPromisesHoldWhileGatewayReplicasFail`, at a load of 140 on 32 cores, had 5 requests in flight for a limit of 4 during a fault. Eight further runs passed. | [Two causes were fixed](bugs/operations/limit-exceeded-after-several-faults.md) before that run, which was not traced. |
 | K12 | Before format 6: an unordered source behind a gateway gave `source_changed` with no deletion (1 of 154 runs), and 2 of 2,000 counts behind a gateway gave `invalid_response` (one cause found). | Not examined. |
 | K13 | A row that is inserted, backdated or moved behind the position, or into a source that has ended, is missed. Only a catch-up finds it; `fedsearch search` and plain HTTP clients have none. | No fix exists, or an attempt failed. |
 | K14 | A delivered row whose key is edited to lie ahead comes again without `may_repeat`, for clients without a ledger. | No fix exists, or an attempt failed. |

@@ -85,9 +85,10 @@ func (m *mapping) countUnchangedIndexes(response json.RawMessage) (count int) {
 	return count
 }
 
+// allowsInlineCheck is false if a search names the indexes of an alias, since it would not show a new one.
 func (m *mapping) allowsInlineCheck() bool {
 	lacksUUID := func(name string) bool { return m.uuidByIndex[name] == "" }
-	return len(m.indexNames) > 0 && len(m.indexNames) <= maxInlineIndexCount &&
+	return len(m.indexNames) > 0 && len(m.indexNames) <= maxInlineIndexCount && len(m.unreadable.membersByAlias) == 0 &&
 		!slices.ContainsFunc(m.indexNames, lacksUUID)
 }
 

@@ -28,7 +28,7 @@ const (
 
 	mappingParameters = "expand_wildcards=all&filter_path=*.mappings,*.settings.index.analysis,*.settings.index.uuid," +
 		"*.settings.index.mapping.ignore_above,*.settings.index.mapping.ignore_malformed,*.settings.index.mode,*.settings.index.max_result_window," +
-		"*.settings.index.number_of_shards,*.aliases.*.search_routing," + pipelineFilterPaths + "," + unreadableFilterPaths
+		"*.settings.index.number_of_shards,*.aliases,*.data_stream," + pipelineFilterPaths + "," + unreadableFilterPaths
 
 	// logsIgnoreAbove is the default of index.mapping.ignore_above in Elasticsearch's index mode logsdb.
 	logsIgnoreAbove = 8191
@@ -60,7 +60,8 @@ type property struct {
 }
 
 type aliasDescription struct {
-	SearchRouting string `json:"search_routing"`
+	SearchRouting string          `json:"search_routing"`
+	Filter        json.RawMessage `json:"filter"`
 }
 
 type indexDescription struct {
@@ -207,7 +208,7 @@ func (c *connector) reloadMapping(ctx context.Context) (*mapping, error) {
 }
 
 func (c *connector) buildMapping(indexByName map[string]indexDescription) (*mapping, error) {
-	unreadable := findUnreadableIndexes(indexByName)
+	unreadable := c.findUnreadableIndexes(indexByName)
 	maps.DeleteFunc(indexByName, func(name string, _ indexDescription) bool { return unreadable.causeByName[name] != "" })
 	indexes := slices.Collect(maps.Values(indexByName))
 	if len(indexes) == 0 {

@@ -178,6 +178,9 @@ func (c *connector) fetchUncheckedPage(ctx context.Context, request source.PageR
 	if err := c.reportStreamFormat(ctx, mapping, request); err != nil {
 		return source.Cursor{}, err
 	}
+	if request.IsUnverified != nil && c.mayOmitOlderDocuments(mapping, request) {
+		*request.IsUnverified = true
+	}
 	return c.fetchWithUnreadableRow(ctx, mapping, request, yield)
 }
 
@@ -276,22 +279,19 @@ func (c *connector) CountRows(ctx context.Context, filter query.Filter) (api.Hit
 
 func (c *connector) countDocuments(ctx context.Context, m *mapping, clause object) (int64, error) {
 	var reply struct {
-		Count       int64 `json:"count"`
 		Hits        struct{ Total struct{ Value int64 } }
 		HasTimedOut bool         `json:"timed_out"`
 		Shards      *shardCounts `json:"_shards"`
 	}
-	address, body := c.getSearchURL(m, "_count", indexParameters), object{"query": clause}
-	if m.mayHavePipeline { // _count has no way to disable it.
-		address, body = c.getSearchURL(m, "_search", searchParameters), m.replacePipeline(object{"query": clause, "size": 0, "track_total_hits": true})
-	}
-	if err := c.fetchDocument(ctx, address, &reply, body); err != nil {
+	// _count would not report a timeout, could not disable a pipeline, and would continue after its client has left.
+	body := m.replacePipeline(object{"query": m.unreadable.addAliasFilters(clause), "size": 0, "track_total_hits": true})
+	if err := c.fetchDocument(ctx, c.getSearchURL(m, "_search", searchParameters), &reply, body); err != nil {
 		return 0, err
 	}
 	if reply.HasTimedOut {
 		return 0, errSearchTimeout
 	}
-	return max(reply.Count, reply.Hits.Total.Value), c.checkShards(m, reply.Shards)
+	return reply.Hits.Total.Value, c.checkShards(m, reply.Shards)
 }
 
 func (c *connector) getIndexURL(endpoint, parameters string) *url.URL {

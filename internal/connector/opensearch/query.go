@@ -81,7 +81,7 @@ func (c *connector) buildQuery(m *mapping, request source.PageRequest) object {
 		builder := c.newQueryBuilder(m, request.Filter, request.NeedsFormat1Rows())
 		builder.fragmentClauseCount = maxFragmentClauses - fragmentClauseBudget
 		builder.omitsUnindexedKeywords = request.KeyRules != source.KeyRulesCurrent
-		builder.trustsParents = request.RuleRevision != source.RuleRevisionCurrent && request.Order == source.OrderSource
+		builder.trustsParents = trustsParents(request)
 		builder.keepsFormat6Hits = keepsFormat6Hits
 		return builder.buildWithUnindexed(request.Filter)
 	}

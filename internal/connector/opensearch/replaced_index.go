@@ -68,7 +68,7 @@ func (c *connector) verifyIndexes(ctx context.Context, m *mapping) error {
 	if err != nil {
 		return err
 	}
-	if !m.unreadable.isEmpty() && !maps.Equal(m.unreadable.causeByName, findUnreadableIndexes(indexByName).causeByName) {
+	if !m.unreadable.isEmpty() && !m.unreadable.isEqual(c.findUnreadableIndexes(indexByName)) {
 		return c.discardMappings("the set of readable indexes has changed")
 	}
 	for name, index := range indexByName {

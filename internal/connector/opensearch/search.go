@@ -12,12 +12,10 @@ import (
 )
 
 const (
-	// indexParameters includes the hidden and frozen indexes under a pattern, and makes a closed one a failure unless getSearchURL omits it. By default
+	// searchParameters includes the hidden and frozen indexes under a pattern, and makes a closed one a failure unless getSearchURL omits it. By default
 	// the documents of all three are left out. preference selects the same copy of a shard for every request, since each copy
-	// refreshes at its own time.
-	indexParameters = "allow_no_indices=false&expand_wildcards=all&ignore_throttled=false&preference=fedsearch"
-	// searchParameters has no filter_path, which rewrites the numbers of _source as source filtering does.
-	searchParameters = indexParameters + "&allow_partial_search_results=false"
+	// refreshes at its own time. It has no filter_path, which rewrites the numbers of _source as source filtering does.
+	searchParameters = "allow_no_indices=false&expand_wildcards=all&ignore_throttled=false&preference=fedsearch&allow_partial_search_results=false"
 )
 
 // timeFormat renders a doc value in RFC 3339, whatever the format of the field.
@@ -57,7 +55,7 @@ func (c *connector) buildSearch(m *mapping, request source.PageRequest, clause o
 		}
 	}
 	body := object{
-		"query":            object{"bool": object{"filter": clause}},
+		"query":            object{"bool": object{"filter": m.unreadable.addAliasFilters(clause)}},
 		"sort":             sort,
 		"track_total_hits": tracksTotalHits,
 	}

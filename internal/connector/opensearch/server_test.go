@@ -41,6 +41,8 @@ func TestServer(t *testing.T) {
 	t.Run("DateFormats", f.testDateFormats)
 	t.Run("DefaultPipeline", f.testDefaultPipeline)
 	t.Run("LateMultiFields", f.testLateMultiFields)
+	t.Run("EarlierQueryOfALateMultiField", f.testEarlierQueryOfALateMultiField)
+	t.Run("AliasWithAReadBlock", f.testAliasWithAReadBlock)
 	t.Run("Failures", f.testFailures)
 }
 

@@ -18,8 +18,8 @@ import (
 
 // The replies of a shard copy that has one document, and of one that has two. Each serves for a search and for a count.
 const (
-	staleCopyReply   = `{` + completeShards + `, "count": 1, "hits": {"hits": [{"sort": [1], "_source": {}}]}}`
-	currentCopyReply = `{` + completeShards + `, "count": 2, "hits": {"hits": [{"sort": [1], "_source": {}}, {"sort": [2], "_source": {}}]}}`
+	staleCopyReply   = `{` + completeShards + `, "hits": {"total": {"value": 1}, "hits": [{"sort": [1], "_source": {}}]}}`
+	currentCopyReply = `{` + completeShards + `, "hits": {"total": {"value": 2}, "hits": [{"sort": [1], "_source": {}}, {"sort": [2], "_source": {}}]}}`
 )
 
 func TestAllRequestsReadTheSameCopyOfAShard(t *testing.T) {

@@ -69,6 +69,24 @@ func (b *queryBuilder) appendUnindexedClause(clauses []object, name string) []ob
 	return appendMissingClause(clauses, path, field.getIndexedPath(path, declared.Type), mayBeUnindexed)
 }
 
+// mayOmitOlderDocuments reports whether request keeps the query of an earlier release, which misses the documents that are older than a multi-field.
+func (c *connector) mayOmitOlderDocuments(m *mapping, request source.PageRequest) bool {
+	if request.KeyRules == source.KeyRulesCurrent && !request.NeedsFormat1Rows() && !trustsParents(request) {
+		return false
+	}
+	_, terms := request.Filter.SplitRangeBounds()
+	names := terms.ListFields()
+	return slices.ContainsFunc(c.members, func(field member) bool {
+		return slices.Contains(names, field.name) && m.isSearchable(field.path, field.fieldType) && m.needsClusterState(field) &&
+			!m.fieldByPath[field.path].isDeclaredKeyword(field.fieldType) && !m.isUnchanged
+	})
+}
+
+// trustsParents reports whether request belongs to an interleave of an earlier release, whose turns count the hits of its query.
+func trustsParents(request source.PageRequest) bool {
+	return request.RuleRevision != source.RuleRevisionCurrent && request.Order == source.OrderSource
+}
+
 // mayBeUnindexed reports whether a document can hold path although an exists query does not find it. Unless the mappings never changed,
 // a keyword may have had a lower ignore_above, and the multi-field that is searched may be newer than the document. Of the types
 // of its parent, only indexed text keeps every value.

@@ -38,6 +38,8 @@ var unreadableCursor = source.NewCursor("\xff")
 // unreadableIndexes is empty if all indexes are readable, and also if none is, since the cluster must then refuse the search.
 type unreadableIndexes struct {
 	causeByName map[string]string
+	// membersByAlias is the result of findBlockedAliases.
+	membersByAlias map[string]filterByIndex
 	// minShardCount is a lower bound of the shards in a search of the other indexes.
 	minShardCount int
 }
@@ -58,7 +60,7 @@ func (d indexDescription) getUnreadableCause() string {
 	}
 }
 
-func findUnreadableIndexes(indexByName map[string]indexDescription) unreadableIndexes {
+func (c *connector) findUnreadableIndexes(indexByName map[string]indexDescription) unreadableIndexes {
 	found := unreadableIndexes{causeByName: map[string]string{}}
 	for name, index := range indexByName {
 		isRouted := slices.ContainsFunc(slices.Collect(maps.Values(index.Aliases)), func(alias aliasDescription) bool { return alias.SearchRouting != "" })
@@ -74,16 +76,17 @@ func findUnreadableIndexes(indexByName map[string]indexDescription) unreadableIn
 	if len(found.causeByName) == len(indexByName) || found.isEmpty() {
 		return unreadableIndexes{}
 	}
+	found.membersByAlias = findBlockedAliases(c.options.Index, indexByName)
 	return found
 }
 
 // getSearchURL returns the URL of endpoint, which reads documents. The parameter ignore_unavailable omits only the closed indexes, so
-// those with a read block are excluded by name. The cluster ignores such an exclusion for an alias that has no wildcard.
+// those with a read block are excluded by name.
 func (c *connector) getSearchURL(m *mapping, endpoint, parameters string) *url.URL {
 	if m.unreadable.isEmpty() {
 		return c.getIndexURL(endpoint, parameters)
 	}
-	expressions := strings.Split(c.options.Index, ",")
+	expressions := m.unreadable.expandAliases(strings.Split(c.options.Index, ","))
 	for _, name := range m.unreadable.listNames() {
 		if m.unreadable.causeByName[name] == causeReadBlock {
 			expressions = append(slices.DeleteFunc(expressions, func(expression string) bool { return expression == name }), "-"+name)

@@ -39,26 +39,31 @@ func setPrimary(t *testing.T, standby *testserver.Postgres, address string) {
 	standby.Execute(t, "SELECT pg_reload_conf()")
 }
 
-func TestHostsOfAnEarlierTimelineAreNotRead(t *testing.T) {
-	t.Parallel()
-	former := testserver.StartPostgres(t)
+// startDivergedCluster returns a former primary, a standby that was promoted before the last insertion there, and a standby that has that
+// insertion and then follows the promoted one.
+func startDivergedCluster(t *testing.T) (former, promoted, diverged *testserver.Postgres) {
+	former = testserver.StartPostgres(t)
 	former.Execute(t, createCases)
-	promoted, diverged := former.StartStandby(t), former.StartStandby(t)
+	promoted, diverged = former.StartStandby(t), former.StartStandby(t)
 	promoted.Execute(t, "SELECT pg_promote()")
 	promoted.Execute(t, "INSERT INTO cases VALUES (2), (3), (4)")
 	former.Execute(t, "INSERT INTO cases VALUES (5)")
 	waitForCondition(t, diverged, "count(*) = 2 FROM cases")
 	setPrimary(t, diverged, promoted.Address())
 	waitForCondition(t, diverged, fmt.Sprint("status = 'waiting' AND sender_port = ", promoted.Port, " FROM pg_stat_wal_receiver"))
+	return former, promoted, diverged
+}
 
+func TestHostsOfAnEarlierTimelineAreNotRead(t *testing.T) {
+	t.Parallel()
+	former, promoted, diverged := startDivergedCluster(t)
 	t.Run("diverged standby", func(t *testing.T) {
 		connector := newCasesSubject(t, diverged.Address(), promoted.Address()).OpenConnector(t)
 		assert.Len(t, conformance.ReadRows(t, connector, source.PageRequest{}), 4)
 	})
-	t.Run("diverged standby with the privilege for its status", func(t *testing.T) {
-		subject := conformance.NewSubject(t, Open, fmt.Sprintf(
-			"{name: test, type: postgres, dsn: 'postgres://postgres@%s,127.0.0.1:%d/postgres', table: cases, id_column: id}", diverged.Address(), testserver.ReservePort(t)))
-		conformance.RequireFailure(t, subject.OpenConnector(t), source.PageRequest{}, api.SourceUnreachable, "is a standby that may lack rows")
+	t.Run("diverged standby without a primary", func(t *testing.T) {
+		connector := newCasesSubject(t, diverged.Address(), fmt.Sprint("127.0.0.1:", testserver.ReservePort(t))).OpenConnector(t)
+		conformance.RequireFailure(t, connector, source.PageRequest{}, api.SourceUnreachable, "is a standby that may lack rows")
 	})
 	t.Run("former primary", func(t *testing.T) {
 		connector := newCasesSubject(t, former.Address(), promoted.Address()).OpenConnector(t)

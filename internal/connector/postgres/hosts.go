@@ -86,8 +86,8 @@ func selectRow(ctx context.Context, driver *pgconn.PgConn, text string, columnCo
 	return values, result.Err
 }
 
-// selectHost returns a connection to the first primary, or else to the first current standby. Without a privilege, a standby that has
-// diverged from its primary looks like a current one, so it is read only if no primary answers.
+// selectHost returns a connection to the first primary, or else to the first current standby. A standby whose link has silently failed,
+// or that follows a former primary, looks like a current one, so a standby is the last resort.
 func (d hostDialer) selectHost(ctx context.Context, hostConfigs []*pgconn.Config) (selected *connection, err error) {
 	var standbys []*connection
 	defer func() {

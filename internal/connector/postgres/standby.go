@@ -17,7 +17,7 @@ import (
 // or does not replay what it has received within 0.2 s. That wait covers the replay under a steady load. It needs no privilege.
 //
 // Its parameter is the process of the WAL receiver that the login has seen last for minReceiverAge. Only a privileged user sees the status
-// of that process. A receiver that has streamed nothing since the server's start reports a position before that of the replay.
+// of that process. The receiver of a standby that has diverged from its primary reports a position before that of the replay.
 //
 // During an open transaction the primary sends only whole pages, and so part of a record, which cannot be replayed until the rest follows.
 // Less than 8 pages before the end of a page therefore count as replayed, unless the replay is paused or delayed.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // firewalledConnection is silent once the epoch of its firewall has changed.
@@ -55,4 +57,29 @@ func TestSilentOperationReplacesTheIdleConnectionsOnlyIfTheyAreDead(t *testing.T
 			pool.Close()
 		})
 	}
+}
+
+func TestFullPoolOfDeadConnectionsServesTheNextRequest(t *testing.T) {
+	knownbug.Run(t, "no reply in time", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			var epoch atomic.Int64
+			pool, err := New(Size{Max: 1, Warm: 1}, func(context.Context) (firewalledConnection, error) {
+				return firewalledConnection{epoch.Load(), &epoch}, nil
+			})
+			require.NoError(t, err)
+			defer pool.Close()
+			ping := func(timeout time.Duration) error {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, err := Use(ctx, pool, func(ctx context.Context, c firewalledConnection) (struct{}, error) { return struct{}{}, c.Ping(ctx) })
+				return err
+			}
+			require.NoError(t, ping(time.Second))
+			synctest.Wait()
+			epoch.Add(1)
+			go func() { _ = ping(5 * time.Second) }()
+			synctest.Wait()
+			assert.NoError(t, ping(4*time.Second))
+		})
+	})
 }

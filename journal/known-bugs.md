@@ -12,7 +12,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 ### Connectors
 - The format of a gateway's stream is pinned by a hash of 16 bits, so by reading about 1 change in 65,536 is not noticed.
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
-- OpenSearch replies after the first have no check of their end. A stored interleave keeps the narrower query of a multi-field that was added later.
+- By reading: with `target_session_attrs=primary`, or while the promoted host does not answer, a former PostgreSQL primary that has restarted as a primary is read.
 - On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails. [No search key avoids that](bugs/imap/date-range-reads-indexed-folder.md).
 - By reading: ServiceNow's probe of the scope accepts a readable column whose condition the server ignores for lack of `query_match`.
 
@@ -67,7 +67,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K30 | Many changes of settings void bookmarks, among them moving a source behind a gateway, any change of a REST address without `scope_id`, an upgrade of the OCR programs, and removing a token key. | Breaks no promise. |
 | K31 | One token gives other tokens, and so other bytes, if a gateway's reply is cut twice or for lack of memory, or if a source mints new cursors. The rows are the same. | Cut replies are fixed, but not those that end for lack of memory. |
 | K32 | The checkpoint of a count exceeds 4,000 characters over very many months, with a catalog (20 to 30 for each source), and in a term report (512 KiB). | Not examined. |
-| K33 | One row with a missing, duplicate or over-long id, or a match that cannot be cut to `max_row_bytes`, refuses its whole source until the data is corrected. | Not examined. |
+| K33 | One row with a missing, duplicate or over-long id, or a match that cannot be cut to `max_row_bytes`, refuses its whole source until the data is corrected. | [Two attempts lost rows.](decisions/unusable-ids.md) |
 | K34 | A native source that answers high offsets with 501 or 503 could not be read to its end. Its test is gone; `null_keys` now avoids the probe. | Not examined. |
 | K35 | A capitalized term before a pasted name, as in `Kickback Dana <dana@north.example>`, is read as a part of the name and dropped. A notice says so. | No fix exists, or an attempt failed. |
 | K36 | Escapes, rewritten links and tagged or rewritten addresses (`dana+legal@`) are not matched in a mail's subject or in a field of a database or native source, with no sign. | Subjects, and tagged addresses in keyword columns, are fixed. |
@@ -82,7 +82,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K53 | An OpenSearch node that has left its cluster, or a stale replica, omits the latest documents with no sign (121 of 200 in one walk). | [A node that resumes after a pause is refused.](bugs/opensearch/resumed-node-omits-documents.md) |
 | K54 | A long keyword beside a shorter one in an array is missed if it was indexed before `ignore_above` was raised. | No fix exists, or an attempt failed. |
 | K55 | A number in Java's syntax, such as `12f`, is no possible match of a comparison that 12 fails. | Breaks no promise. |
-| K56 | An index with a read block behind an alias without a wildcard refuses the whole source. | Not examined. |
+| K56 | An index with a read block behind an alias without a wildcard refuses the whole source. | [Fixed](bugs/opensearch/read-block-behind-an-alias.md), except with `search_routing`, or with a filter beside other names. |
 | K57 | A list of numbers is up to 150 times slower than words on OpenSearch, and can time out. | [A request is three times as fast, and the list still selects most documents.](bugs/opensearch/opensearch-lists-time-out.md) |
 | K58 | With several hosts in a `dsn`, a failover to a lagging standby omits rows with no sign, unless `target_session_attrs=primary` is set. MySQL lists hosts in the same way. | A standby with a slow or silently broken link, and a MySQL replica without `read_only`, are not noticed. |
 | K59 | A database pool whose connections are all dead and busy waits for their timeouts. A host that accepts logins and hangs on queries is not passed over. | [Such a host is passed over](bugs/postgres/host-that-hangs-on-queries.md). A request on a dead connection still waits for its timeout. |

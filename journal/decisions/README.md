@@ -32,6 +32,7 @@ of writing; [the manual](../../docs/README.md) describes the product. [`../bugs`
 | [gateway-replicas](gateway-replicas.md) | Replicas of a gateway |
 | [gateway](gateway.md) | Gateway: reporting progress without breaking the order |
 | [gray-failures](gray-failures.md) | Slow and failing connections, hosts and peers |
+| [unusable-ids](unusable-ids.md) | Rows with an unusable id, and other open limits of the stores |
 | [hedging](hedging.md) | Hedging |
 | [horizon](horizon.md) | The horizon: whom the next page of a time order asks |
 | [imap-download-budget](imap-download-budget.md) | A daily download budget for Gmail |

@@ -10,6 +10,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/content/email"
 	"github.com/fedsearch/fedsearch/internal/content/pdf"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // maxDateCount bounds Result.Dates. It exceeds the dates of maxFileCount documents.
@@ -31,7 +32,7 @@ func (x *extraction) addDate(date time.Time) {
 }
 
 // datelessReasons are those of a part whose dates have been read, or whose format gives none.
-var datelessReasons = []Reason{ReasonPicture, ReasonScanned, ReasonUnknownCharset, Reason(pdf.FaultUnmapped)}
+var datelessReasons = []Reason{ReasonNoResult, ReasonPicture, ReasonScanned, ReasonUnknownCharset, Reason(pdf.FaultUnmapped)}
 
 // IsMedia reports whether r is the reason of an image, an audio file or a video.
 func (r Reason) IsMedia() bool { return r == ReasonImage || r == "audio" || r == "video" }
@@ -51,6 +52,19 @@ func (x *extraction) setMessageDate(firstIndex int, previousReason Reason, messa
 	if date, hasDate := email.ParseDate(message.Header); hasDate {
 		x.result.Dates, x.result.MissingDateReason = x.result.Dates[:firstIndex], previousReason
 		x.addDate(date)
+	}
+}
+
+// AddItemDates implements microsoft.Sink. A walk that an earlier release began keeps the times of its rows.
+func (s *microsoftSink) AddItemDates(dates []time.Time, isRecurring bool) {
+	if s.x.extractor.RuleRevision == source.RuleRevisionFormat6 {
+		return
+	}
+	for _, date := range dates {
+		s.x.addDate(date)
+	}
+	if isRecurring {
+		s.x.result.AddMissingDateReason(ReasonRecurring)
 	}
 }
 

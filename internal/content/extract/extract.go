@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedsearch/fedsearch/internal/content/email"
+	"github.com/fedsearch/fedsearch/internal/content/microsoft"
 	"github.com/fedsearch/fedsearch/internal/content/ocr"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -40,7 +41,9 @@ const (
 	ReasonDamaged        Reason = "damaged"
 	ReasonEncrypted      Reason = "encrypted"
 	ReasonImage          Reason = "image"
+	ReasonNoResult       Reason = Reason(microsoft.FaultNoResult)
 	ReasonPicture        Reason = "picture"
+	ReasonRecurring      Reason = "recurring appointment"
 	ReasonScanned        Reason = "scanned"
 	ReasonTooDeep        Reason = "nested too deeply"
 	ReasonTooLarge       Reason = "too large"
@@ -153,6 +156,7 @@ func (e *Extractor) readWithLock(ctx context.Context, file File, unitCount int64
 	memoryBytes := max(0, cmp.Or(e.MaxFileMemoryBytes, math.MaxInt)-len(file.Content))
 	x := extraction{
 		ctx: ctx, extractor: e, remainingMemoryBytes: memoryBytes, remainingTextBytes: maxTextBytes, remainingDecodedBytes: maxDecodedBytes,
+		remainingCellAlternativeBytes: min(maxCellAlternativeBytes, memoryBytes/2),
 	}
 	err := x.addPart(file.Name, func() error { return x.readRootFile(file) })
 	x.refund(memoryBytes - x.remainingMemoryBytes)

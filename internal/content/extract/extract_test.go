@@ -159,7 +159,13 @@ func TestFormatsCellsAsValues(t *testing.T) {
 		"xl/sharedStrings.xml", `<sst><si><t/></si><si><r><t>split</t></r><r><t>run_x000D_next</t></r></si></sst>`,
 		"xl/worksheets/sheet1.xml", `<worksheet><row><c t="s"><v>1</v></c><c><f>A2*2</f><v>1234.5599999999999</v></c><c><v>1.25E+6</v></c><c s="1"><v>1.5</v></c>
 			<c s="2"><v>501</v></c><c s="3"><v>7</v></c><c s="4"><v>0.07</v></c><c t="b"><v>1</v></c></row><oddHeader>&amp;C&amp;12Privileged</oddHeader></worksheet>`))
-	require.Equal(t, Result{Texts: []Text{{Name: "a.xlsx", Text: "splitrun\rnext\t1234.56\t1250000\t1904-01-02 12:00:00\t00501\t7\t7%\tTRUE\n\n\nPrivileged\n\n\ndays\n501\n7 days\n0.07\n7.00%"}}}, result)
+	require.Equal(t, Result{Texts: []Text{{
+		Name: "a.xlsx", Text: "splitrun\rnext\t1234.56\t1250000\t1904-01-02 12:00:00\t00501\t7 days\t7.00%\tTRUE\n\n\nPrivileged\n\n\ndays\n1/2/1904 12:00\n501\n7\n0.07",
+		Alternatives: []reading.Alternative{
+			{Start: 30, End: 49, Text: "1/2/1904 12:00"}, {Start: 50, End: 55, Text: "501"}, {Start: 56, End: 62, Text: "7"},
+			{Start: 63, End: 68, Text: "0.07"}, {Start: 63, End: 68, Text: "7%"},
+		},
+	}}}, result)
 }
 
 func TestKeepsRevisionsOutOfPhrases(t *testing.T) {

@@ -21,11 +21,14 @@ type extraction struct {
 	// reservedBytes is the working memory of the open parts. remainingMemoryBytes also counts the text so far.
 	reservedBytes, remainingMemoryBytes       int
 	remainingTextBytes, remainingDecodedBytes int
+	remainingCellAlternativeBytes             int
 	fileCount, depth, ocrPageCount            int
 	// isListedAddress and isListedName hold the values of result.Parties.
 	isListedAddress, isListedName map[string]bool
 	// part is the innermost open part.
 	part *part
+	// numberReadings is the array that listNumberReadings reuses.
+	numberReadings []string
 }
 
 // addPart calls read to fill a new part. A partError from read makes the part unsearchable, and keeps its text so far.

@@ -28,6 +28,8 @@ func (x *extraction) readXML(document string) error {
 	switch prefix := document[:min(len(document), email.SniffBytes)]; {
 	case getWordRootPattern().MatchString(prefix):
 		handler = &officeHandler{markupHandler: markupHandler{x: x, rules: officeRules}}
+	case getExcelRootPattern().MatchString(prefix):
+		handler = newExcelXMLHandler(x)
 	case strings.Contains(prefix, "<office:document"):
 		handler = newOpenDocumentHandler(x, map[string]bool{})
 	}

@@ -162,16 +162,20 @@ type binaryWorkbook struct{ *workbook }
 func (b binaryWorkbook) Use1904Epoch() { b.is1904 = true }
 
 func (b binaryWorkbook) AddNumberFormat(formatID int, code string) error {
-	return cmp.Or(b.x.spend(formatBytesPerCodeByte*len(code)), b.addNumberFormat(strconv.Itoa(formatID), code))
+	return b.addNumberFormat(formatID, code)
 }
 
 func (b binaryWorkbook) AddCellStyle(formatID int) error {
-	b.formats = append(b.formats, b.formatByID[strconv.Itoa(formatID)])
+	b.addCellStyle(formatID)
 	return b.x.reserve(2 * styleBytes)
 }
 
-func (b binaryWorkbook) FormatNumber(value float64, styleIndex int) (string, error) {
-	return b.readNumber(strconv.FormatFloat(value, 'g', 15, 64), styleIndex)
+func (b binaryWorkbook) WriteNumber(value float64, styleIndex int) error {
+	return b.x.writeNumberCell(strconv.FormatFloat(value, 'g', 15, 64), b.getFormat(styleIndex), b.is1904)
+}
+
+func (b binaryWorkbook) WriteText(text string, styleIndex int) error {
+	return b.x.writeTextCell(text, b.getFormat(styleIndex))
 }
 
 func (b binaryWorkbook) WritePageHeader(code string) error {

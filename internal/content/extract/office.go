@@ -111,6 +111,8 @@ func (x *extraction) selectOfficeHandler(name string, book *workbook) xmlHandler
 		return &customDataHandler{markupHandler: markupHandler{x: x}}
 	case strings.HasPrefix(name, "xl/worksheets/") || strings.HasPrefix(name, "xl/macrosheets/"):
 		return &sheetHandler{officeHandler: handler, book: book}
+	case strings.Contains(name, "/charts/"):
+		return &chartHandler{officeHandler: handler}
 	}
 	handler.isLayout = strings.Contains(name, "layouts/") || strings.Contains(name, "masters/")
 	return &handler

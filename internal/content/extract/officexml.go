@@ -6,6 +6,8 @@ import (
 	"path"
 	"strconv"
 	"strings"
+
+	"github.com/fedsearch/fedsearch/internal/content/numberformat"
 )
 
 // officeRules covers WordprocessingML, PresentationML, DrawingML and the parts of SpreadsheetML other than cells.
@@ -92,8 +94,8 @@ func (h *officeHandler) startElement(element *xmlElement) error {
 			return h.x.writeOptionalBreak(h.getTarget())
 		}
 	case "n":
-		return h.x.writeNote(new(workbook).formatNumber(element.getAttribute("v"), numberFormat{}))
-	case "sp":
+		return h.x.writeNote(numberformat.Format{}.AppendReadings(nil, element.getAttribute("v"), false)[0])
+	case "sp", "graphicframe", "cxnsp":
 		h.isInPlaceholder = false
 	case "ph":
 		// The header and the footer of handouts are only in their master.

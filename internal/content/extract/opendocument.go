@@ -22,6 +22,7 @@ var openDocumentRules = vocabulary{
 	addRule(newAttributeRule("value"), "param listbox combobox formatted-text radio checkbox").
 	addRule(newAttributeRule("string-value-if-true string-value-if-false"), "conditional-text").
 	addRule(newAttributeRule("href"), "a").
+	addRule(newAttributeRule("regression-name regression-x-name regression-y-name"), "chart-properties").
 	addRule(newAttributeRule("condition"), "content-validation").
 	addRule(elementRule{hasText: true, isNote: true, separator: "\n", attributes: newNameSet("name")}, "user-defined").
 	addRule(elementRule{isSetting: true}, "config-item generator date creation-date print-date editing-cycles editing-duration language")
@@ -96,11 +97,12 @@ type openDocumentHandler struct {
 	frameArea float64
 	// isInField is true inside one of propertyFields. isAtShapeStart is true after the start tag of a shape, whose title is no field.
 	isInField, isAtShapeStart bool
-	// cellValue is the value of the open cell, until its text or its end.
-	cellValue string
-	changes   changeIndex
-	revisions revisionWriter
+	cell                      openDocumentCell
+	changes                   changeIndex
+	revisions                 revisionWriter
 }
+
+var getDefaultPageNamePattern = compileLazily(`^page\d+$`)
 
 func newOpenDocumentHandler(x *extraction, isBoundaryStyle map[string]bool) *openDocumentHandler {
 	return &openDocumentHandler{
@@ -121,7 +123,14 @@ func (h *openDocumentHandler) startElement(element *xmlElement) error {
 	}
 	switch string(element.name) {
 	case "table-cell", "covered-table-cell", "change-track-table-cell":
-		h.cellValue = cmp.Or(element.getAttribute("value"), element.getAttribute("string-value"), strings.Replace(element.getAttribute("date-value"), "T", " ", 1))
+		h.startCell(element)
+	case "p":
+		return h.startParagraph(element)
+	case "page":
+		// A field can show the name of a slide.
+		if name := element.getAttribute("name"); !getDefaultPageNamePattern().MatchString(name) {
+			return cmp.Or(h.x.writeNote(name), h.markupHandler.startElement(element))
+		}
 	case "style":
 		h.styleName = element.getAttribute("name")
 		if h.isBoundaryStyle[element.getAttribute("parent-style-name")] {
@@ -158,11 +167,10 @@ func (h *openDocumentHandler) addBoundaryStyle() error {
 
 func (h *openDocumentHandler) addText(text []byte) (err error) {
 	if h.textDepth > 0 {
-		if h.cellValue != string(text) {
-			err = h.x.writeNote(h.cellValue)
+		if h.cell.value != "" && h.noteDepth == h.cell.noteDepth && len(h.cell.text) <= 2*len(h.cell.value) {
+			h.cell.text = append(h.cell.text, text...)
 		}
-		h.cellValue = ""
-		err = cmp.Or(err, h.trackChangeText(text))
+		err = h.trackChangeText(text)
 	}
 	return cmp.Or(err, h.markupHandler.addText(text))
 }
@@ -177,7 +185,7 @@ func (h *openDocumentHandler) endElement(name []byte) (err error) {
 	case "span":
 		return h.endSpan()
 	case "table-cell", "covered-table-cell", "change-track-table-cell":
-		err, h.cellValue = h.x.writeNote(h.cellValue), ""
+		err = h.endCell()
 	case "change-info":
 		// Its author and its comment are no deleted text.
 		if h.changes.isInDeletion {
@@ -189,6 +197,7 @@ func (h *openDocumentHandler) endElement(name []byte) (err error) {
 		if h.noteDepth == 0 {
 			err = h.revisions.endParagraph(h.x)
 		}
+		err = cmp.Or(err, h.addCellValue())
 	}
 	return cmp.Or(err, h.markupHandler.endElement(name))
 }

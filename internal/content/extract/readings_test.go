@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedsearch/fedsearch/internal/base/reading"
 	"github.com/fedsearch/fedsearch/internal/content/encoded"
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
 	"github.com/fedsearch/fedsearch/internal/testutil/phrase"
@@ -163,10 +164,11 @@ func TestSearchesRareFormsOfMailAndText(t *testing.T) {
 	}
 }
 
-func TestAccountingFormatAddsNoTextToACell(t *testing.T) {
+func TestAccountingFormatAddsNoNoteToACell(t *testing.T) {
 	const formatCode = `_(\$* #,##0.00_);_(\$* \(#,##0.00\);_(\$* \-??_);_(@_)`
-	for _, value := range []string{"1234.56", "-1234.56"} {
-		assert.Equal(t, Result{Texts: []Text{{Name: "a", Text: value}}}, readCell(t, "", formatCode, value))
+	for value, displayed := range map[string]string{"1234.56": "$ 1,234.56", "-1234.56": "$ (1,234.56)"} {
+		expected := Text{Name: "a", Text: displayed, Alternatives: []reading.Alternative{{End: len(displayed), Text: value}}}
+		assert.Equal(t, Result{Texts: []Text{expected}}, readCell(t, "", formatCode, value))
 	}
 }
 

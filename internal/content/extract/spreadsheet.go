@@ -3,14 +3,10 @@ package extract
 import (
 	"archive/zip"
 	"cmp"
-	"fmt"
-	"maps"
-	"math"
 	"strconv"
 	"strings"
-	"sync"
-	"time"
-	"unicode"
+
+	"github.com/fedsearch/fedsearch/internal/content/numberformat"
 )
 
 const (
@@ -29,29 +25,17 @@ type workbook struct {
 	isShown []bool
 	runs    runTracker
 	// formats holds the number format of each cell style.
-	formats             []numberFormat
-	formatByID          map[string]numberFormat
+	formats             []numberformat.Format
+	formatByID          map[int]numberformat.Format
 	isInStyles, is1904  bool
 	isInText            bool
 	reservedSharedBytes int
+	// isUncalculated is true if the writer has left the formulas to the program that opens the file.
+	isUncalculated bool
 }
 
-var getBuiltInFormats = sync.OnceValue(func() map[string]numberFormat {
-	formatByID := map[string]numberFormat{}
-	for id, code := range builtInFormatCodes {
-		formatByID[id] = parseNumberFormat(code)
-	}
-	// These built-in formats are dates, the later ones in East Asian and Thai locales.
-	for _, ids := range [][2]int{{14, 22}, {27, 36}, {45, 47}, {50, 58}, {71, 81}} {
-		for id := ids[0]; id <= ids[1]; id++ {
-			formatByID[strconv.Itoa(id)] = numberFormat{isDate: true, isDuration: id == 46}
-		}
-	}
-	return formatByID
-})
-
 func newWorkbook(x *extraction) *workbook {
-	return &workbook{markupHandler: markupHandler{x: x}, formatByID: maps.Clone(getBuiltInFormats())}
+	return &workbook{markupHandler: markupHandler{x: x}, formatByID: map[int]numberformat.Format{}}
 }
 
 func (x *extraction) readWorkbook(entries []*zip.File) (*workbook, error) {
@@ -71,13 +55,15 @@ func (b *workbook) startElement(element *xmlElement) error {
 		// An extension has an element of the same name without this attribute.
 		is1904, _ := strconv.ParseBool(element.getAttribute("date1904"))
 		b.is1904 = b.is1904 || is1904
+	case "calcpr":
+		b.isUncalculated, _ = strconv.ParseBool(element.getAttribute("fullcalconload"))
 	case "numfmt":
-		return b.addNumberFormat(element.getAttribute("numfmtid"), element.getAttribute("formatcode"))
+		return b.addNumberFormat(getFormatID(element), element.getAttribute("formatcode"))
 	case "cellxfs":
 		b.isInStyles = true
 	case "xf":
 		if b.isInStyles {
-			b.formats = append(b.formats, b.formatByID[element.getAttribute("numfmtid")])
+			b.addCellStyle(getFormatID(element))
 		}
 	case "rph":
 		b.sharedText = append(b.sharedText, ' ')
@@ -87,13 +73,31 @@ func (b *workbook) startElement(element *xmlElement) error {
 	return nil
 }
 
-func (b *workbook) addNumberFormat(formatID, code string) error {
-	if err := b.x.reserve(formatBytesPerCodeByte * len(code)); err != nil {
-		return err
+func getFormatID(element *xmlElement) int {
+	formatID, _ := strconv.Atoi(element.getAttribute("numfmtid")) // The default is General.
+	return formatID
+}
+
+func (b *workbook) addNumberFormat(formatID int, code string) (err error) {
+	b.formatByID[formatID], err = b.x.parseNumberFormat(code)
+	// A conditional format, which is not evaluated, adds its text to a cell too.
+	return cmp.Or(err, b.writeStringLiterals(code))
+}
+
+func (b *workbook) addCellStyle(formatID int) {
+	format, isDefined := b.formatByID[formatID]
+	if !isDefined {
+		format = numberformat.GetBuiltIn(formatID)
 	}
-	b.formatByID[formatID] = parseNumberFormat(code)
-	// A format such as 0 "units" adds its text to each cell.
-	return b.writeStringLiterals(code)
+	b.formats = append(b.formats, format)
+}
+
+// getFormat returns General for an unknown styleIndex.
+func (b *workbook) getFormat(styleIndex int) numberformat.Format {
+	if styleIndex < 0 || styleIndex >= len(b.formats) {
+		return numberformat.Format{}
+	}
+	return b.formats[styleIndex]
 }
 
 func (b *workbook) endElement(name []byte) error {
@@ -157,83 +161,6 @@ var (
 	getHeaderCodePattern = compileLazily(`&("[^"]*"|\d+|K\w{6}|K\d\d[-+]\d{3}|[A-Z&])`)
 )
 
-// readNumber returns the text of a numeric cell. It adds the value, and what the cell displays, to the notes if they differ from that.
-func (b *workbook) readNumber(text string, styleIndex int) (string, error) {
-	value := b.formatNumber(text, numberFormat{})
-	if styleIndex < 0 || styleIndex >= len(b.formats) {
-		return value, nil
-	}
-	format := b.formats[styleIndex]
-	text = b.formatNumber(text, format)
-	if err := b.x.writeNote(b.formatOtherTime(value, format)); err != nil {
-		return "", err
-	}
-	for _, mask := range format.masks {
-		shown := mask.formatValue(value)
-		if err := b.x.spend(len(mask.placeholders) + len(shown)); err != nil {
-			return "", err
-		}
-		for _, reading := range []string{value, shown} {
-			if trimSymbols(reading) == trimSymbols(text) {
-				continue
-			}
-			if err := b.x.writeNote(reading); err != nil {
-				return "", err
-			}
-		}
-	}
-	return text, nil
-}
-
-// formatOtherTime returns the number text as a duration or as a date if format shows one that formatNumber does not write, and otherwise "".
-func (b *workbook) formatOtherTime(text string, format numberFormat) string {
-	if format.hasMonthName && !format.isDate {
-		return b.formatNumber(text, numberFormat{isDate: true})
-	}
-	if !format.isDuration {
-		return ""
-	}
-	dayCount, _ := strconv.ParseFloat(text, 64)
-	seconds := math.Round(math.Abs(dayCount) * 86400)
-	return fmt.Sprintf("%.0f:%02.0f:%02.0f", math.Floor(seconds/3600), math.Mod(math.Floor(seconds/60), 60), math.Mod(seconds, 60))
-}
-
-// trimSymbols removes the signs, currency symbols and padding around text, which no search reads.
-func trimSymbols(text string) string {
-	return strings.TrimFunc(text, func(character rune) bool { return !unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark) })
-}
-
-// formatNumber writes a date as in ISO 8601, and any other number with the 15 digits that a spreadsheet keeps.
-func (b *workbook) formatNumber(text string, format numberFormat) string {
-	if !format.isDate && !format.isPercent && format.minDigitCount == 0 && len(text) <= 15 && !strings.ContainsAny(text, "eE") {
-		return text
-	}
-	value, err := strconv.ParseFloat(text, 64)
-	const maxSerial, secondsPerDay = 2958465, 86400
-	suffix := ""
-	switch {
-	case err != nil || math.Abs(value) > 1e30:
-		return text
-	case format.isDate && value >= 0 && value <= maxSerial:
-		epoch := time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
-		if b.is1904 {
-			epoch = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
-		}
-		instant := time.Unix(epoch.Unix()+int64(math.Round(value*secondsPerDay)), 0).UTC()
-		if value < 1 {
-			return instant.Format(time.TimeOnly)
-		}
-		return strings.TrimSuffix(instant.Format(time.DateTime), " 00:00:00")
-	case format.isPercent:
-		value = 100 * value
-		suffix = "%"
-	case !strings.ContainsAny(text, ".eE"):
-		return strings.Repeat("0", max(0, format.minDigitCount-len(text))) + text
-	}
-	value, _ = strconv.ParseFloat(strconv.FormatFloat(value, 'g', 15, 64), 64)
-	return strconv.FormatFloat(value, 'f', -1, 64) + suffix
-}
-
 func unescapeCell(text string) string {
 	if !strings.Contains(text, "_x") {
 		return text
@@ -247,9 +174,18 @@ func unescapeCell(text string) string {
 // sheetHandler writes a worksheet with a line for each row, and a tab between cells.
 type sheetHandler struct {
 	officeHandler
-	book                *workbook
-	cellType, cellStyle string
-	isInValue           bool
+	book *workbook
+	cell sheetCell
+}
+
+// sheetCell is the state of the open cell of a worksheet.
+type sheetCell struct {
+	valueType             string
+	format                numberformat.Format
+	isInValue             bool
+	hasFormula, hasResult bool
+	// inlineText collects a string inside the cell if the format adds to it.
+	inlineText []byte
 }
 
 func (h *sheetHandler) startElement(element *xmlElement) error {
@@ -257,47 +193,75 @@ func (h *sheetHandler) startElement(element *xmlElement) error {
 	case "row":
 		return h.x.writeSeparator(&h.x.part.body, "\n")
 	case "c":
-		h.cellType = element.getAttribute("t")
-		h.cellStyle = element.getAttribute("s")
+		styleIndex, _ := strconv.Atoi(cmp.Or(element.getAttribute("s"), "0"))
+		h.cell = sheetCell{valueType: cmp.Or(element.getAttribute("t"), "n"), format: h.book.getFormat(styleIndex)}
 		return h.x.writeSeparator(&h.x.part.body, "\t")
+	case "f":
+		h.cell.hasFormula = true
+	case "is":
+		h.cell.hasResult = true
 	case "v":
-		h.isInValue = true
+		// Only a string can be empty.
+		h.cell.isInValue, h.cell.hasResult = true, h.cell.valueType == "str"
 		return nil
 	}
 	return h.officeHandler.startElement(element)
 }
 
-func (h *sheetHandler) endElement(name []byte) error {
-	if h.isInValue {
-		h.isInValue = false
+func (h *sheetHandler) endElement(name []byte) (err error) {
+	switch {
+	case h.cell.isInValue:
+		h.cell.isInValue = false
 		return nil
+	case string(name) == "is":
+		err = h.x.writeTextCell(unescapeCell(string(h.cell.inlineText)), h.cell.format)
+	case string(name) == "c":
+		if h.cell.hasFormula && !h.cell.hasResult {
+			h.x.addReason(ReasonNoResult)
+		}
+		h.cell = sheetCell{}
 	}
-	return h.officeHandler.endElement(name)
+	return cmp.Or(err, h.officeHandler.endElement(name))
 }
 
 func (h *sheetHandler) addText(text []byte) error {
-	value := string(text)
 	switch {
-	case !h.isInValue && h.noteDepth > 0:
+	case h.cell.isInValue:
+		return h.writeValue(string(text))
+	case h.noteDepth > 0:
 		return h.markupHandler.addText(getHeaderCodePattern().ReplaceAll(text, []byte(" ")))
-	case !h.isInValue:
-		return h.officeHandler.addText([]byte(unescapeCell(value)))
-	case h.cellType == "s":
-		index, err := strconv.Atoi(strings.TrimSpace(value))
+	case h.textDepth > 0 && h.cell.format.HasTextSection():
+		if h.runs.startText() {
+			h.cell.inlineText = append(h.cell.inlineText, breakMarker...)
+		}
+		if h.cell.inlineText = append(h.cell.inlineText, text...); len(h.cell.inlineText) > maxTokenBytes {
+			return partError{ReasonTooLarge}
+		}
+		return nil
+	default:
+		return h.officeHandler.addText([]byte(unescapeCell(string(text))))
+	}
+}
+
+func (h *sheetHandler) writeValue(value string) error {
+	trimmed := strings.TrimSpace(value)
+	// A writer that calculates nothing may store 0 for each formula.
+	h.cell.hasResult = h.cell.hasResult || trimmed != "" && (trimmed != "0" || h.cell.valueType != "n" || !h.book.isUncalculated)
+	switch h.cell.valueType {
+	case "s":
+		index, err := strconv.Atoi(trimmed)
 		if err != nil || index < 0 || index >= len(h.book.sharedEnds) {
 			h.x.addReason(ReasonDamaged)
 			return nil
 		}
 		value = h.book.getSharedString(index)
 		h.book.isShown[index] = true
-	case h.cellType == "d" && strings.Contains(value, "T"):
-		return cmp.Or(h.x.write(&h.x.part.body, strings.Replace(value, "T", " ", 1)), h.x.writeNote(value))
-	case h.cellType == "b":
-		value = strings.ToUpper(strconv.FormatBool(value == "1"))
-	case cmp.Or(h.cellType, "n") == "n":
-		styleIndex, _ := strconv.Atoi(cmp.Or(h.cellStyle, "0"))
-		number, err := h.book.readNumber(strings.TrimSpace(value), styleIndex)
-		return cmp.Or(err, h.x.write(&h.x.part.body, number))
+	case "d":
+		return h.x.writeDateCell(trimmed, h.cell.format)
+	case "b":
+		return h.x.write(&h.x.part.body, formatBoolean(trimmed))
+	case "n", "":
+		return h.x.writeNumberCell(trimmed, h.cell.format, h.book.is1904)
 	}
-	return h.x.write(&h.x.part.body, unescapeCell(value))
+	return h.x.writeTextCell(unescapeCell(value), h.cell.format)
 }

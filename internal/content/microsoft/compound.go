@@ -140,7 +140,7 @@ func (r *reader) readStorage(storage *entry) {
 	case hasChild("PowerPoint Document"):
 		r.readPresentation(storage)
 	case isMessageStorage(storage):
-		r.readMessage(r.loadMessage(storage, topLevelHeaderBytes))
+		r.readMessage(r.loadMessage(storage, topLevelHeaderBytes, r.loadNamedTags(storage)))
 	default:
 		r.readEmbeddedFile(storage)
 	}

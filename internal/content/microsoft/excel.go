@@ -23,6 +23,7 @@ const (
 	sheetContinue       = 0x003c
 	sheetCodePage       = 0x0042
 	sheetObject         = 0x005d
+	sheetUncalculated   = 0x005e
 	sheetExternalCells  = 0x005a
 	sheetOldPicture     = 0x007f
 	sheetName           = 0x0085
@@ -75,6 +76,9 @@ type spreadsheet struct {
 	// openCount counts the substreams that have started and not ended.
 	openCount   int
 	isDecrypted bool
+	// formulaStyleIndex is the style of the last cell with a formula.
+	formulaStyleIndex int
+	results           formulaResults
 }
 
 func (r *reader) readWorkbook(storage *entry) {
@@ -92,6 +96,9 @@ func (r *reader) readWorkbook(storage *entry) {
 	}
 	if s.openCount > 0 {
 		r.addFault(FaultDamaged)
+	}
+	if s.results.isMissing() {
+		r.addFault(FaultNoResult)
 	}
 	for index, text := range s.sharedStrings {
 		if !s.isShown[index] {
@@ -150,10 +157,12 @@ func (s *spreadsheet) readRecord(kind int, input *continuedCursor) {
 		s.drawing = s.drawing[:0]
 	case sheetSharedLabel, sheetLabel, sheetRichLabel, sheetNumber, sheetPackedNumber, sheetPackedNumbers, sheetBoolean:
 		s.readCell(kind, input)
+	case sheetUncalculated:
+		s.results.isUncalculated = true
 	case sheetFormula:
 		s.readFormulaCell(input.data)
 	case sheetFormulaString:
-		s.writeRun(s.readString(input, input.readUint16()), Style{})
+		s.writeText(s.readString(input, input.readUint16()), s.formulaStyleIndex)
 	case sheetCodePage, sheetDate1904, sheetFont, sheetNumberFormat, sheetCellStyle, sheetSharedStrings:
 		s.readDefinition(kind, input)
 	case sheetDrawingGroup, sheetDrawing, sheetObject, sheetTextObject, sheetOldPicture:
@@ -218,12 +227,12 @@ func (s *spreadsheet) readCell(kind int, input *continuedCursor) {
 	case sheetSharedLabel:
 		if index := input.readUint32(); index < len(s.sharedStrings) {
 			s.isShown[index] = true
-			s.writeRun(s.sharedStrings[index], Style{})
+			s.writeText(s.sharedStrings[index], getUint16(data, 4))
 		} else {
 			s.addFault(FaultDamaged)
 		}
 	case sheetLabel, sheetRichLabel:
-		s.writeRun(s.readString(input, input.readUint16()), Style{})
+		s.writeText(s.readString(input, input.readUint16()), getUint16(data, 4))
 	case sheetNumber:
 		s.writeNumber(math.Float64frombits(getUint64(data, cellHeaderBytes)), getUint16(data, 4))
 	case sheetBoolean:
@@ -246,13 +255,12 @@ func unpackNumber(packed int) float64 {
 
 func (s *spreadsheet) writeNumber(value float64, styleIndex int) {
 	const formattingBytes = 16
-	var text string
 	s.spend(formattingBytes)
-	s.callSink(func() (err error) {
-		text, err = s.book.FormatNumber(value, styleIndex)
-		return err
-	})
-	s.writeRun(text, Style{})
+	s.callSink(func() error { return s.book.WriteNumber(value, styleIndex) })
+}
+
+func (s *spreadsheet) writeText(text string, styleIndex int) {
+	s.callSink(func() error { return s.book.WriteText(text, styleIndex) })
 }
 
 var errorTextByCode = map[int]string{
@@ -271,13 +279,16 @@ func (s *spreadsheet) writeBoolean(value int, isError bool) {
 func (s *spreadsheet) readFormulaCell(data []byte) {
 	const nonNumberMark, booleanType, errorType, formulaOffset = 0xffff, 1, 2, 20
 	s.startCell(data)
+	s.formulaStyleIndex = getUint16(data, 4)
 	result := getRange(data, cellHeaderBytes, 8)
 	if getUint16(result, 6) != nonNumberMark {
 		s.writeNumber(math.Float64frombits(getUint64(result, 0)), getUint16(data, 4))
 	} else if resultType := getUint8(result, 0); resultType == booleanType || resultType == errorType {
 		s.writeBoolean(getUint8(result, 2), resultType == errorType)
 	}
-	s.readFormula(getRange(data, formulaOffset+2, getUint16(data, formulaOffset)))
+	formula := getRange(data, formulaOffset+2, getUint16(data, formulaOffset))
+	s.results.addResult(result, formula)
+	s.readFormula(formula)
 }
 
 // readShape reads a record of a drawing. A Continue record after any of them may hold the next fragment of the drawing.

@@ -1,6 +1,12 @@
 package microsoft
 
-import "strings"
+import (
+	"bytes"
+	"strings"
+)
+
+// tokenShared refers to the formula of another record.
+const tokenShared = 0x01
 
 // The tokens of a formula whose size varies ([MS-XLS], section 2.5.198).
 const (
@@ -14,6 +20,27 @@ var operandBytesByToken = [0x40]int{
 	0x01: 4, 0x02: 4, 0x18: 5, 0x1c: 1, 0x1d: 1, 0x1e: 2, 0x1f: 8, 0x20: 7, 0x21: 2, 0x22: 3, 0x23: 4, 0x24: 4, 0x25: 8,
 	0x26: 6, 0x27: 6, 0x28: 6, 0x29: 2, 0x2a: 4, 0x2b: 8, 0x2c: 4, 0x2d: 8, 0x2e: 2, 0x2f: 2, 0x39: 6, 0x3a: 6, 0x3b: 10,
 	0x3c: 6, 0x3d: 10,
+}
+
+// formulaResults finds a workbook whose writer has not calculated it. Each formula has a stored result, so such a writer stores the
+// empty string for all of them, or stores 0 and asks for a calculation.
+type formulaResults struct {
+	isUncalculated, hasZero bool
+	// hasEmptyResult ignores a formula with a literal for the empty string. hasOtherResult is true if any result is not empty.
+	hasEmptyResult, hasOtherResult bool
+}
+
+func (f *formulaResults) addResult(result, formula []byte) {
+	const nonNumberMark, emptyStringType = 0xffff, 3
+	if getUint16(result, 6) == nonNumberMark && getUint8(result, 0) == emptyStringType {
+		f.hasEmptyResult = f.hasEmptyResult || getUint8(formula, 0) != tokenShared && !bytes.Contains(formula, []byte{tokenString, 0})
+	} else {
+		f.hasOtherResult, f.hasZero = true, f.hasZero || getUint64(result, 0) == 0
+	}
+}
+
+func (f *formulaResults) isMissing() bool {
+	return f.hasEmptyResult && !f.hasOtherResult || f.isUncalculated && f.hasZero
 }
 
 // readFormula writes the string literals of a formula of BIFF8.

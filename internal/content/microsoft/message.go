@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fedsearch/fedsearch/internal/content/email"
 )
@@ -99,9 +100,11 @@ func (r *reader) readMessage(source message) {
 	}
 	r.spend(byteCount)
 	r.reserve(3 * byteCount)
+	var dates []time.Time
 	r.callSink(func() error {
 		return r.sink.AddMessage(part, func() error {
 			m.writeReadings(richBody)
+			dates = m.writeItemDates()
 			m.writeStrings(m.properties)
 			for index, each := range m.attachments {
 				m.readAttachment(each, "attachment"+strconv.Itoa(index+1))
@@ -109,6 +112,9 @@ func (r *reader) readMessage(source message) {
 			return r.err
 		})
 	})
+	if len(dates) > 0 {
+		r.sink.AddItemDates(dates, len(m.getBytes(tagRecurrence)) > 0)
+	}
 }
 
 // windowsCodePageByInternetCodePage holds the code page of the strings of a message that was sent in another one.

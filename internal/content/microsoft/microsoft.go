@@ -34,6 +34,7 @@ type Fault string
 const (
 	FaultDamaged        Fault = "damaged"
 	FaultEncrypted      Fault = "encrypted"
+	FaultNoResult       Fault = "formula without result"
 	FaultStoredOutside  Fault = "stored elsewhere"
 	FaultTooDeep        Fault = "nested too deeply"
 	FaultTooManyParts   Fault = "too many parts"
@@ -68,6 +69,8 @@ type Sink interface {
 	// AddPicture receives the displayed area of a picture in square inches, or 0 if that is unknown.
 	AddPicture(area float64)
 	AddDate(date time.Time)
+	// AddItemDates follows AddMessage, and receives when an appointment or a task first takes place.
+	AddItemDates(dates []time.Time, isRecurring bool)
 	AddFault(fault Fault)
 	NewWorkbook() Workbook
 	// Inflate returns the content of a zlib stream, or as much of it as can be read.
@@ -84,7 +87,9 @@ type Workbook interface {
 	AddNumberFormat(formatID int, code string) error
 	// AddCellStyle defines the cell style with the next index.
 	AddCellStyle(formatID int) error
-	FormatNumber(value float64, styleIndex int) (string, error)
+	// WriteNumber and WriteText write the value of a cell to the body.
+	WriteNumber(value float64, styleIndex int) error
+	WriteText(text string, styleIndex int) error
 	WritePageHeader(code string) error
 }
 

@@ -2,6 +2,7 @@ package microsoft
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"time"
 )
@@ -118,16 +119,18 @@ var fixedBytesByType = map[int]int{
 
 // loadPropertyList reads a MsgPropertyList into target.
 func (r *reader) loadPropertyList(input *cursor, target properties) {
-	const firstNamedTag, stringNameKind = 0x8000, 1
+	const firstUnknownTag, stringNameKind = 2 * namedTagBase, 1
 	for count := input.readUint32(); count > 0 && !input.isTruncated && r.spend(4*recordBytes); count-- {
 		valueType, tag := input.readUint16(), input.readUint16()
 		if tag >= firstNamedTag {
-			input.skipBytes(classIDBytes)
+			propertySet := input.readBytes(classIDBytes)
+			// The identifier of a named property need not be unique.
+			tag = firstUnknownTag + len(target)
 			if kind, number := input.readUint32(), input.readUint32(); kind == stringNameKind {
 				input.skipBytes(padToWord(number))
+			} else {
+				tag = cmp.Or(findNamedTag(propertySet, number), tag)
 			}
-			// The identifier of a named property need not be unique.
-			tag = firstNamedTag + len(target)
 		}
 		values := r.readPropertyValues(input, valueType)
 		if valueType == typeObject && len(values) > 0 {

@@ -48,6 +48,8 @@ type document struct {
 	lacksNative  bool
 	// isMessage is true if the extractor has read content as one message.
 	isMessage bool
+	// dates holds those that content states.
+	dates []time.Time
 	// parentOffset is the index in the family of the message to which the document is attached.
 	parentOffset  int
 	valueByColumn map[string]string
@@ -77,6 +79,10 @@ func (p *producer) listDocuments(ctx context.Context, current *family) ([]*docum
 		}
 		if err != nil {
 			return nil, err
+		}
+		// A lookup by id gives the time of the upload.
+		if date, isFound := p.Selection.findReviewedDate(item, root.dates); isFound && !root.isMessage {
+			root.valueByColumn["DATETIME"] = date
 		}
 	}
 	return documents, p.addRowContent(ctx, current, fields, documents)
@@ -163,6 +169,7 @@ func appendFamily(ctx context.Context, documents []*document, added *document, d
 	if added.isMessage = extracted.Message != nil; added.isMessage {
 		added.readHeader(extracted.Message)
 	}
+	added.dates = extracted.Dates
 	parts := extracted.UnsearchableParts
 	for _, attached := range extracted.Files {
 		attachment := &document{name: attached.Name, mediaType: attached.MediaType, content: attached.Content, parentOffset: offset}

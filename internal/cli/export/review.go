@@ -256,7 +256,7 @@ func (c *selectionCopier) pushesIDs(ctx context.Context, sourceName, id string) 
 
 // lookUp copies the rows with ids, which queryText matches, and records those that have gone.
 func (c *selectionCopier) lookUp(ctx context.Context, sourceName, queryText string, ids []string) error {
-	err := c.copyMatches(ctx, api.SearchRequest{Query: queryText, Sources: []string{sourceName}}, ids)
+	err := c.copyMatchesWithContent(ctx, sourceName, queryText, ids)
 	// No query can hold an id that is very long or has a control character.
 	needsRecords := hasProblemCode(err, api.CodeInvalidQuery) || hasProblemCode(err, api.CodeTokenBudgetExceeded)
 	// A query by id passes over a refused folder or directory, whereas the request for one of its records fails.
@@ -297,12 +297,41 @@ func hasProblemCode(err error, code api.ErrorCode) bool {
 	return isProblem && problem.Code == code
 }
 
+// copyMatchesWithContent reads the files and attachments of the rows, since a row has its unsearchable_parts only then. A record that
+// differs from its review in that form, or that its attachments have cut, is looked up again without them.
+func (c *selectionCopier) copyMatchesWithContent(ctx context.Context, sourceName, queryText string, ids []string) error {
+	request := api.SearchRequest{Query: queryText, Sources: []string{sourceName}}
+	if _, hasAttachments := c.sourceInfoByName[sourceName].Fields[email.FieldAttachmentText]; hasAttachments {
+		err := c.copyMatchesExcept(ctx, api.SearchRequest{Query: queryText + anyAttachments, Sources: request.Sources}, ids, isCutRecord)
+		pending := c.listPending(sourceName, ids)
+		isFatal := err != nil && !errors.Is(err, ErrContainerRefused) && !hasProblemCode(err, api.CodeInvalidQuery) &&
+			!hasProblemCode(err, api.CodeTokenBudgetExceeded)
+		if isFatal || len(pending) == 0 {
+			return err
+		}
+		c.forgetChanges(pending)
+	}
+	return c.copyMatches(ctx, request, ids)
+}
+
+// isCutRecord is false for a mail and a file, whose original holds all that the row lacks.
+func isCutRecord(row api.Row) bool {
+	var fields record.Record
+	_, err := fields.ParseFields(row.Fields)
+	return err == nil && string(fields.GetValue(truncatedField)) == "true" && fields.GetValue(email.FieldAttachmentText) != nil &&
+		row.GetUIDValidity() == 0 && readObjectVersion(row.ID, fields.GetValue) == nil
+}
+
 func (c *selectionCopier) copyMatches(ctx context.Context, request api.SearchRequest, ids []string) error {
+	return c.copyMatchesExcept(ctx, request, ids, func(api.Row) bool { return false })
+}
+
+func (c *selectionCopier) copyMatchesExcept(ctx context.Context, request api.SearchRequest, ids []string, isSkipped func(api.Row) bool) error {
 	hasRefusal := false
 	for batch, err := range c.server.Export(ctx, request) {
 		if err == nil {
 			hasRefusal = hasRefusal || slices.ContainsFunc(batch.Rows, isRefusedContainer)
-			err = c.writeBatch(&client.Batch{Rows: batch.Rows, NextPageToken: reviewToken})
+			err = c.writeBatch(&client.Batch{Rows: slices.DeleteFunc(batch.Rows, isSkipped), NextPageToken: reviewToken})
 		}
 		if err != nil || batch.NextPageToken != "" && len(batch.Rows) > 0 && len(c.listPending(request.Sources[0], ids)) == 0 {
 			return err

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/client"
@@ -108,6 +109,19 @@ func (s *Selection) verifyReviewedVersion(item *Item, present *api.Row, declared
 		return api.NewProblem(api.CodeNotFound, "%s", formatChangedFieldReason(name))
 	}
 	return nil
+}
+
+// findReviewedDate returns the one of dates, which the file of item states, that was the time of its row in the review. s may be nil.
+func (s *Selection) findReviewedDate(item *Item, dates []time.Time) (_ string, isFound bool) {
+	if !s.hasReviewedVersion(item) || s.reviewByRow[item.RecordReference].hashes[uploadTimeField] == "" {
+		return "", false
+	}
+	for _, date := range dates {
+		if text := date.UTC().Format(time.RFC3339Nano); hashValue(item.ID, text) == s.reviewByRow[item.RecordReference].hashes["time"] {
+			return text, true
+		}
+	}
+	return "", false
 }
 
 func formatChangedFieldReason(name string) string {

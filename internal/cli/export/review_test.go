@@ -213,3 +213,31 @@ func TestResumedProductionHoldsNothingThatWasWrittenAfterTheReview(t *testing.T)
 		}
 	}
 }
+
+func TestReviewReadsTheAttachmentsOfATicketUnlessTheyCutIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "rows.jsonl", 2)
+	f.handler.SourceList = []api.SourceInfo{{Name: "mail", Fields: ticketFields}}
+	var lines []any
+	for index, fields := range []string{
+		`{"title":"whole","unsearchable_parts":["a.zip: encrypted"]}`, `{"title":"wh","attachment_text":["long"],"truncated":true}`,
+	} {
+		f.handler.Rows[index].Fields = json.RawMessage(`{"title":"whole"}`)
+		lines = append(lines, api.ExportLine{Row: &api.Row{Source: "mail", ID: f.handler.Rows[index].ID, Fields: []byte(fields)}})
+	}
+	f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(strings.NewReader(string(body))); strings.Contains(string(body), "attachment_text:*") {
+			apitest.Reply(append(lines, api.ExportLine{End: true})...)(writer, request)
+		} else {
+			f.handler.ServeHTTP(writer, request)
+		}
+	})
+	f.selectRows(`{"source":"mail","id":"0","tags":["hot"]}{"source":"mail","id":"1","tags":["hot"]}`, "hot")
+	manifest := f.runExport()
+	assert.True(t, manifest.Complete)
+	assert.EqualValues(t, 1, manifest.UnsearchableRowCount)
+	content, err := os.ReadFile(f.OutputPath)
+	require.NoError(t, err)
+	assert.Equal(t, 2, strings.Count(string(content), `"whole"`))
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/query"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // idComparisons holds the two orders in which a source may sort decimal ids.
@@ -67,6 +68,23 @@ func TestPreviousPageInARunOfTiesWithIDsOfTwoLengths(t *testing.T) {
 					}
 					require.Equal(t, expected, listRowNames(previous.Rows))
 				}
+			})
+		}
+	}
+}
+
+func TestDeletionOfAllConsumedRowsLosesNoOrderedIDOfAnotherLength(t *testing.T) {
+	for name, compare := range idComparisons {
+		for _, rowCount := range []int{70, 400} {
+			runOnFakeClock(t, fmt.Sprintf("%s, %d rows", name, rowCount), func(t *testing.T) {
+				listed := newDecimalTieSource(10020-rowCount, rowCount, compare)
+				listed.setTimePushdown(query.PushdownNone)
+				listed.capabilities.Sortable, listed.capabilities.OrderedBy = false, source.Ordering{Field: source.IDField}
+				listed.capabilities.CursorType = source.CursorOffset
+				node := newEngineOf(t, []*Source{newEngineSource(listed.name, listed, false)}, 512<<20)
+				first := requirePage(t, node, api.SearchRequest{Query: "*", PageSize: new(10)})
+				listed.update(func() { listed.rows = listed.rows[20:] })
+				require.ElementsMatch(t, listed.listRowNames(), requireWalk(t, node, api.SearchRequest{PageToken: first.NextPageToken}))
 			})
 		}
 	}

@@ -106,6 +106,9 @@ func (l *anchorLocator) locateByID() location {
 	case hasAnchor:
 	case cut == len(l.rows) && !l.isLast:
 		return location{outcome: outcomeAhead, firstEvidence: len(l.rows)}
+	// In the bytewise order, which the stream has kept too, the rows before cut are unread.
+	case cut > 0 && !l.isIDAlwaysBefore(l.rows[cut-1].ID, l.lastID):
+		return l.restartMarked()
 	case l.start == startOfSelection:
 	// If no row follows, either the remaining rows and the anchor were deleted, or the cursor is wrong.
 	case cut == 0, cut == len(l.rows) && !l.isWholeSearch:

@@ -106,6 +106,12 @@ func (p *anchorProof) isIDBefore(previous, next string) bool {
 	return trends(listIDOrders(previous, next))&kept&-kept != 0
 }
 
+// isIDAlwaysBefore is isIDBefore in every order that the stream has kept.
+func (p *anchorProof) isIDAlwaysBefore(previous, next string) bool {
+	kept := p.getDeclaredTrends()
+	return trends(listIDOrders(previous, next))&kept == kept
+}
+
 func (p *anchorProof) precedes(row *ScannedRow) bool {
 	return p.canCompareRows() && p.isIDBefore(row.ID, p.lastID)
 }

@@ -106,12 +106,11 @@ func (c *connector) readRange(ctx context.Context, request source.PageRequest) (
 	if end == len(read.items) {
 		err = c.confirmShortPageEnd(ctx, read)
 	}
-	_, hasLinkOffset := c.getLinkOffset(read)
 	var next rangeCursor
 	switch {
 	case err != nil:
 	// A cursor with an anchor gives the same rows after a shift, so the engine could not check a plain offset after it by a second read.
-	case end < len(read.items), !read.isLast && end > 0 && !hasLinkOffset && (!read.isFull || cursor.anchorHash != 0):
+	case end < len(read.items), !read.isLast && (!read.isFull || cursor.anchorHash != 0):
 		read.isLast = false
 		next = c.newAnchoredCursor(read, end)
 	case !read.isLast:
@@ -130,19 +129,18 @@ func (c *connector) readRange(ctx context.Context, request source.PageRequest) (
 	return read.buildBatch(next.encode()), nil
 }
 
-// readAfterRangeCursor returns a page whose rows from the index start on follow cursor. If cursor has an anchor, there is such a row
-// unless the page is empty or the last one.
+// readAfterRangeCursor returns a page whose rows from the index start on follow cursor. There is such a row unless the page is the last one.
 func (c *connector) readAfterRangeCursor(ctx context.Context, request source.PageRequest, cursor rangeCursor) (_ *page, start int, _ error) {
 	sent := c.newCall(request)
 	if sent.offset = cursor.offset; cursor.anchorHash == 0 {
-		read, err := c.readPastHiddenRows(ctx, sent)
+		read, err := c.readRangePage(ctx, sent)
 		return read, 0, err
 	}
 	sent.limit = c.maxPageSize // Hidden rows may precede the anchor.
 	// following is the page after that of sent, once that has ended with the anchor. It does not start with the anchor.
 	var following *page
 	for range maxAnchorReadCount {
-		read, err := c.readPastHiddenRows(ctx, sent)
+		read, err := c.readRangePage(ctx, sent)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -156,7 +154,10 @@ func (c *connector) readAfterRangeCursor(ctx context.Context, request source.Pag
 		case following != nil: // No deletion has moved a row into read since the request of following.
 			return following, 0, nil
 		default:
-			if read, following, err = c.readPastRepeatedRows(ctx, read); err != nil {
+			if read, following, err = c.readPastRepeatedRows(ctx, read); err == nil {
+				following, err = c.passEmptyPages(ctx, following)
+			}
+			if err != nil {
 				return nil, 0, err
 			}
 			if start = c.findAnchorEnd(following, cursor); start > 0 && (start < len(following.items) || following.isLast) {
@@ -168,6 +169,33 @@ func (c *connector) readAfterRangeCursor(ctx context.Context, request source.Pag
 		}
 	}
 	return nil, 0, newLostAnchorError()
+}
+
+// readRangePage returns the first page from sent on that has rows or ends the range.
+func (c *connector) readRangePage(ctx context.Context, sent call) (*page, error) {
+	read, err := c.readPastHiddenRows(ctx, sent)
+	if err != nil {
+		return nil, err
+	}
+	return c.passEmptyPages(ctx, read)
+}
+
+// passEmptyPages returns read, or else the first page after it that has rows or ends the range. The engine does not read an empty
+// reply again, so it would miss a row that a deletion moves into one.
+func (c *connector) passEmptyPages(ctx context.Context, read *page) (*page, error) {
+	if hasItems(read) || read.isLast {
+		return read, nil
+	}
+	read, err := c.readFollowingPage(ctx, read)
+	// A cursor's anchor must lie within max_page_size of its offset, so a page with a greater limit only bounds the search.
+	for err == nil && hasItems(read) && read.sent.limit > c.maxPageSize {
+		sent, firstID := read.sent, c.readID(read.items[0])
+		sent.limit = c.maxPageSize
+		if read, err = c.readNonEmptyPage(ctx, sent); err == nil && !slices.Contains(c.listIDs(read), firstID) {
+			err = newUnstableOrderError()
+		}
+	}
+	return read, err
 }
 
 func newLostAnchorError() error {

@@ -282,7 +282,9 @@ func (r *cursorReader) checkJoins(joins []join, then onVerdict) (*Batch, error) 
 	}
 	expected := r.buffer.rows[joins[0].start:joins[0].end]
 	return r.readRows(joins[0].again, len(expected), func(rows []ScannedRow) (*Batch, error) {
-		if !startsWithSet(rows, expected) {
+		// A source that examines a fixed number of rows sends a longer reply once a deletion has moved a skipped row into it.
+		hasSkippedRow := len(rows) > len(expected) && findHash(r.buffer.rows[joins[0].end:], rows[len(expected)].Hash) < 0
+		if hasSkippedRow || !startsWithSet(rows, expected) {
 			return then(false)
 		}
 		return r.checkJoins(joins[1:], then)

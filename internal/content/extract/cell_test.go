@@ -214,13 +214,15 @@ func FuzzCellsAndCharts(f *testing.F) {
 	f.Add(`<Style ss:ID="a"><NumberFormat ss:Format="0.0"/></Style><Column ss:Span="3" ss:StyleID="a"/><Row><Cell ss:Index="2"><Data ss:Type="Number">1</Data></Cell></Row>`)
 	f.Add(`<pieChart><ser><dLbls><numFmt formatCode="0%"/><showPercent val="1"/></dLbls><val><formatCode>0</formatCode><pt><v>1</v></pt></val></ser></pieChart>`)
 	f.Add(`<numFmt numFmtId="1" formatCode="a@"/><cellXfs><xf numFmtId="1"/></cellXfs><c t="inlineStr"><f/><is><t>a</t></is></c><table-cell value="1"><p>2</p></table-cell>`)
+	f.Add(`<number-style name="a"><number decimal-places="1"/><text>%</text></number-style><style name="b" family="chart" data-style-name="a">` +
+		`<chart-properties data-label-number="value"/></style><chart><series style-name="b"/><table-row><table-cell value="1"/></table-row></chart>`)
 	f.Fuzz(func(t *testing.T, content string) {
 		// Without the guard of addPart, a panic fails the test.
 		x := &extraction{ctx: t.Context(), extractor: New(nil), part: &part{isInValues: map[string]bool{}},
 			remainingMemoryBytes: 1 << 26, remainingTextBytes: 1 << 20, remainingDecodedBytes: 1 << 22, remainingCellAlternativeBytes: 1 << 10}
 		book := newWorkbook(x)
 		for _, handler := range []xmlHandler{book, x.selectOfficeHandler("xl/worksheets/a.xml", book), x.selectOfficeHandler("xl/charts/a.xml", book),
-			newExcelXMLHandler(x), newOpenDocumentHandler(x, map[string]bool{})} {
+			newExcelXMLHandler(x), x.readChartLabels(newOpenDocumentHandler(x, map[string]bool{}))} {
 			require.NoError(t, x.recordFailure(x.scanXML(strings.NewReader(content), handler)))
 		}
 		text := x.part.joinText()
@@ -228,4 +230,26 @@ func FuzzCellsAndCharts(f *testing.F) {
 			assert.True(t, alternative.IsValid(len(text.Value)))
 		}
 	})
+}
+
+func TestSearchesTheLabelsOfAnOpenDocumentChart(t *testing.T) {
+	const (
+		amount = `<number:currency-style style:name="N1"><number:currency-symbol>$</number:currency-symbol><number:number number:decimal-places="1" ` +
+			`number:min-integer-digits="1" number:grouping="true" number:display-factor="1000"/><number:text>K</number:text></number:currency-style>`
+		share = `<number:percentage-style style:name="N2"><number:number number:decimal-places="1"/><number:text>%</number:text></number:percentage-style>`
+		table = `<table:table-row><table:table-cell office:value="2345678"/></table:table-row><table:table-row><table:table-cell office:value="7037034"/></table:table-row>`
+	)
+	readChart := func(content string) Result {
+		return readContent(t, "a", []byte("<office:document>"+amount+share+content+"</office:document>"))
+	}
+	formatStyle := func(label string) string {
+		return `<style:style style:name="ch1" style:family="chart" style:data-style-name="N1" style:percentage-data-style-name="N2">` +
+			`<style:chart-properties chart:data-label-number="` + label + `"/></style:style>`
+	}
+	chart := `<office:chart><chart:series chart:style-name="ch1"/>` + table + "</office:chart>"
+	assertPhrases(t, readChart(formatStyle("value")+chart), "$2,345.7K", "$7,037.0K")
+	assertPhrases(t, readChart(formatStyle("percentage")+chart), "25.0%", "75.0%")
+	assertPhrases(t, readChart(strings.Replace(amount, ">K<", ">%<", 1)+formatStyle("value")+chart), "$2,345.7%")
+	assert.False(t, hasPhrase(readChart(formatStyle("none")+chart), "$2,345.7K"))
+	assert.False(t, hasPhrase(readChart(formatStyle("value")+table), "$2,345.7K"))
 }

@@ -99,7 +99,7 @@ func (h *chartHandler) addFormat(code string) error {
 	case h.isInLabels:
 		h.getLabels().formats = append(h.getLabels().formats, format)
 	case h.isInCategoryAxis:
-		err = h.writeNumbers(h.categories, format)
+		err = h.x.writeChartNumbers(h.categories, format, h.is1904)
 	}
 	return cmp.Or(err, h.x.reserve(2*styleBytes), h.writeStringLiterals(code))
 }
@@ -114,7 +114,7 @@ func (h *chartHandler) addText(text []byte) (err error) {
 			last := &h.series[len(h.series)-1]
 			last.values = append(last.values, value)
 		}
-		err = cmp.Or(h.x.reserve(styleBytes+len(value)), h.writeNumbers([]string{value}, h.cacheFormat))
+		err = cmp.Or(h.x.reserve(styleBytes+len(value)), h.x.writeChartNumbers([]string{value}, h.cacheFormat, h.is1904))
 	}
 	return cmp.Or(err, h.officeHandler.addText(text))
 }
@@ -123,30 +123,32 @@ func (h *chartHandler) endElement(name []byte) (err error) {
 	h.setOpen(name, false)
 	if strings.HasSuffix(string(name), "chart") || string(name) == "chartspace" {
 		for index := 0; index < len(h.series) && err == nil; index++ {
-			err = h.writeLabels(h.series[index])
+			own, group := h.series[index].labels, h.groupLabels
+			labels := chartLabels{slices.Concat(own.formats, group.formats), own.showsValue || group.showsValue, own.showsShare || group.showsShare}
+			err = h.x.writeChartLabels(h.series[index].values, labels, h.is1904)
 		}
 		h.series, h.groupLabels = nil, chartLabels{}
 	}
 	return cmp.Or(err, h.officeHandler.endElement(name))
 }
 
-func (h *chartHandler) writeLabels(series chartSeries) error {
+// writeChartLabels adds what labels display for the values of one series.
+func (x *extraction) writeChartLabels(values []string, labels chartLabels, is1904 bool) error {
 	const percentFormatID = 9
-	formats := slices.Concat(series.labels.formats, h.groupLabels.formats)
-	var values []string
-	if series.labels.showsValue || h.groupLabels.showsValue {
-		values = series.values
+	var numbers []string
+	if labels.showsValue {
+		numbers = values
 	}
-	if series.labels.showsShare || h.groupLabels.showsShare {
-		shares := listShares(series.values)
-		if err := h.writeNumbers(shares, numberformat.GetBuiltIn(percentFormatID)); err != nil {
+	if labels.showsShare {
+		shares := listShares(values)
+		if err := x.writeChartNumbers(shares, numberformat.GetBuiltIn(percentFormatID), is1904); err != nil {
 			return err
 		}
-		values = slices.Concat(values, shares)
+		numbers = slices.Concat(numbers, shares)
 	}
-	err := h.x.spend(styleBytes * len(formats))
-	for index := 0; index < len(formats) && err == nil; index++ {
-		err = h.writeNumbers(values, formats[index])
+	err := x.spend(styleBytes * len(labels.formats))
+	for index := 0; index < len(labels.formats) && err == nil; index++ {
+		err = x.writeChartNumbers(numbers, labels.formats[index], is1904)
 	}
 	return err
 }
@@ -165,19 +167,19 @@ func listShares(values []string) (shares []string) {
 	return shares
 }
 
-// writeNumbers adds what format displays for each of values as a note.
-func (h *chartHandler) writeNumbers(values []string, format numberformat.Format) error {
+// writeChartNumbers adds what format displays for each of values as a note.
+func (x *extraction) writeChartNumbers(values []string, format numberformat.Format, is1904 bool) error {
 	const workPerNumber = 32
 	for _, value := range values {
-		readings, err := h.x.listNumberReadings(value, format, h.is1904)
-		if err := cmp.Or(err, h.x.spend(workPerNumber)); err != nil {
+		readings, err := x.listNumberReadings(value, format, is1904)
+		if err := cmp.Or(err, x.spend(workPerNumber)); err != nil {
 			return err
 		}
 		if readings[0] != value {
-			err = h.x.writeNote(readings[0])
+			err = x.writeNote(readings[0])
 		}
 		if len(readings) > 1 && format.IsDate() {
-			err = cmp.Or(err, h.x.writeNote(readings[1]))
+			err = cmp.Or(err, x.writeNote(readings[1]))
 		}
 		if err != nil {
 			return err

@@ -31,7 +31,7 @@ func (x *extraction) readXML(document string) error {
 	case getExcelRootPattern().MatchString(prefix):
 		handler = newExcelXMLHandler(x)
 	case strings.Contains(prefix, "<office:document"):
-		handler = newOpenDocumentHandler(x, map[string]bool{})
+		handler = x.readChartLabels(newOpenDocumentHandler(x, map[string]bool{}))
 	}
 	return x.scanXML(strings.NewReader(document), handler)
 }

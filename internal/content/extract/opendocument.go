@@ -49,7 +49,7 @@ func (x *extraction) readOpenDocument(entries []*zip.File) error {
 		switch base := path.Base(entry.Name); {
 		case base == "content.xml" || base == "styles.xml" || base == "meta.xml":
 			handler := newOpenDocumentHandler(x, isBoundaryStyle)
-			err = x.scanEntry(entry, handler)
+			err = x.scanEntry(entry, x.readChartLabels(handler))
 			hasText = hasText || (base == "content.xml" && handler.hasText)
 		case getTextlessEntryPattern().MatchString(entry.Name):
 		case strings.HasPrefix(entry.Name, "Pictures/") || ClassifyName(base) != "":

@@ -247,6 +247,12 @@ func shortenAnchorPosition(stored *Continuation, detail Detail) string {
 	case short.maxRank != 0: // The rank ends every walk, so it takes the space of the successor.
 		short.successor, short.keptTrends = rowHash{}, 0
 	}
+	// formerAnchor may be ahead of the position, so a position without space for it marks every row.
+	if full.formerAnchor.isKnown() && !full.marksRows {
+		if short.marksRows = detail == DetailMinimal; !short.marksRows {
+			short.formerAnchor = full.formerAnchor
+		}
+	}
 	// Only a stream that ids order lacks the hash of the content.
 	if detail == DetailHinted && full.content == 0 && full.lastID != "" {
 		short.lastID, short.anchor = full.lastID, full.anchor

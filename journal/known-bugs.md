@@ -60,7 +60,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K23 | A bookmark that `run_ahead` refused after 128 replies stays refused when the source is repaired, until the guard is turned off. | A fix is known. |
 | K24 | Offsets that shift back and forth during a read give an unchanged tie `may_repeat` (5 of 33 runs). | An attempt was undone. |
 | K25 | After a change in an unordered source, or in a full token, all remaining rows of a source can carry `may_repeat`. | Not examined. |
-| K26 | A full token cannot notice a change of a source's settings, so such a change can lose or repeat rows. The source is listed as unverified. | A single changed source is refused; two at once are not. |
+| K26 | A full token cannot notice a change of a source's settings, so such a change can lose or repeat rows. The source is listed as unverified. | [Up to 8 changed sources are refused; more are not.](bugs/paging/full-token-drops-its-scopes.md) |
 | K27 | A time order over many sources with a catalog, or over more than 32 mailboxes, misses a row that is inserted **ahead** of the position, until a catch-up. | No fix exists, or an attempt failed. |
 | K28 | Bookmarks of large searches get `invalid_token` if the catalog file is lost, created anew or forked. The token alone does not resume them, as the brief demands. | Breaks no promise. |
 | K29 | With `allow_incomplete`, more than about 80 failed sources refuse the page. After any change of `sources`, new large searches are refused until `fedsearch catalog` runs. | Not examined. |

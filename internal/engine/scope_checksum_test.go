@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -54,16 +55,72 @@ func TestFullTokenRefusesTheSourceWhoseScopeHasChanged(t *testing.T) {
 	}
 }
 
-func TestFullTokenListsItsSourcesAsUnverifiedAfterTwoChangedScopes(t *testing.T) {
+// maxNamedScopeChanges is the number of changed sources that a checksum of full length names.
+const maxNamedScopeChanges = 8
+
+func TestFullTokenRefusesEachOfSeveralSourcesWhoseScopesHaveChanged(t *testing.T) {
 	t.Parallel()
-	sources, request := startWithScopeChecksum(t, api.OrderOldest)
-	require.Len(t, requirePage(t, changeScopes(t, sources, 3, 90), request).UnverifiedSources, len(sources))
+	random := newRandom(1)
+	for changedCount := 2; changedCount <= maxNamedScopeChanges; changedCount++ {
+		sources, request := startWithScopeChecksum(t, allOrders[changedCount%len(allOrders)])
+		indexes := random.Perm(len(sources))[:changedCount]
+		var names, refusedNames []string
+		for _, index := range indexes {
+			names = append(names, sources[index].name)
+		}
+		node := changeScopes(t, sources, indexes...)
+		for next := request; next.PageToken != "" && len(refusedNames) < changedCount; {
+			next.PageSize = new(api.MaxPageSize)
+			page, err := search(t, node, next)
+			if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
+				require.Equal(t, api.SourceReconfigured, problem.Sources[0].Code)
+				refusedNames = append(refusedNames, problem.Sources[0].Source)
+				next.RestartSources = append(next.RestartSources, problem.Sources[0].Source)
+				continue
+			}
+			require.Empty(t, page.UnverifiedSources)
+			next = api.SearchRequest{PageToken: page.NextPageToken}
+		}
+		require.ElementsMatch(t, names, refusedNames)
+	}
 }
 
-func TestFullTokenRefusesTwoSourcesWhoseScopesHaveChanged(t *testing.T) {
+func TestRestartedSourcesLeaveTheChecksumFreeForFurtherChanges(t *testing.T) {
+	t.Parallel()
+	sources, request := startWithScopeChecksum(t, api.OrderOldest)
+	var indexes []int
+	for index := range 2 * maxNamedScopeChanges {
+		indexes = append(indexes, index)
+		node := changeScopes(t, sources, indexes...)
+		require.NotNil(t, requireOpened(t, node, request).checkSource(index))
+		page := requirePage(t, node, api.SearchRequest{PageToken: request.PageToken, RestartSources: []string{sources[index].name}})
+		require.Empty(t, page.UnverifiedSources)
+		request.PageToken = page.NextPageToken
+	}
+}
+
+func TestRetiredSourcesLeaveTheOthersOfAFullTokenGuarded(t *testing.T) {
+	t.Parallel()
+	sources, request := startWithScopeChecksum(t, api.OrderOldest)
+	request.DropSources = listSourceNames(sources[:3])
+	require.Empty(t, requirePage(t, changeScopes(t, sources[3:]), request).UnverifiedSources)
+	require.NotNil(t, requireOpened(t, changeScopes(t, sources[3:], 7), request).checkSource(10))
+}
+
+func TestFullTokenListsItsSourcesAsUnverifiedAfterManyChangedScopes(t *testing.T) {
+	t.Parallel()
+	sources, request := startWithScopeChecksum(t, api.OrderOldest)
+	for _, changedCount := range []int{maxNamedScopeChanges + 1, 20, len(sources)} {
+		node := changeScopes(t, sources, newRandom(1).Perm(len(sources))[:changedCount]...)
+		require.Len(t, requirePage(t, node, request).UnverifiedSources, len(sources))
+	}
+}
+
+func TestFullTokenRefusesNineSourcesWhoseScopesHaveChanged(t *testing.T) {
 	knownbug.Run(t, "An error is expected", func(t *testing.T) {
 		sources, request := startWithScopeChecksum(t, api.OrderOldest)
-		_, err := search(t, changeScopes(t, sources, 3, 90), request)
+		request.PageSize = new(api.MaxPageSize)
+		_, err := search(t, changeScopes(t, sources, newRandom(1).Perm(len(sources))[:maxNamedScopeChanges+1]...), request)
 		require.Error(t, err)
 	})
 }

@@ -44,8 +44,8 @@ type Plan struct {
 	UsesCatalog bool
 	// Sources is sorted by name.
 	Sources []Source
-	// ScopeChecksum, unless it is zero, stands for the ScopeHash of all sources. See scope_checksum.go.
-	ScopeChecksum int
+	// ScopeChecksum, unless it is empty, stands for the ScopeHash of all sources.
+	ScopeChecksum ScopeChecksum
 	// SlotBudget is the number of token bits that the sources' cursors share, or zero if all of them fit.
 	SlotBudget int
 	// ReadSourceCount, unless it is zero, is about the greatest number of sources that the request reads. A token does not hold it.
@@ -53,6 +53,8 @@ type Plan struct {
 	// HasProgress is true if an earlier request has consumed a row. A token does not hold it.
 	HasProgress bool
 
+	// hasRestoredScopes is true if ScopeChecksum has given each source its RestoredScopeHash.
+	hasRestoredScopes bool
 	// splits memoizes splitQuery, so a Plan is not safe for concurrent use.
 	splits []split
 }

@@ -36,18 +36,22 @@ type BudgetError struct {
 	SourceCount int
 	// HasCatalog is true if the sizes are those of a walk with a catalog.
 	HasCatalog bool
+	// IsRenewal is true if the new plan of a restarted source is refused, and not a first page.
+	IsRenewal bool
 }
 
 func (e *BudgetError) Error() string {
 	advice := "shorten the query or select fewer sources"
 	switch {
+	case e.IsRenewal:
+		advice = "a source in restart_sources has other settings now, which take more space; continue with drop_sources, and search it separately"
 	case e.Order == api.OrderInterleave:
 	case e.HasCatalog:
 		advice += fmt.Sprintf("; order %q needs the cursor of every source without ranges, and %q does not", e.Order, api.OrderInterleave)
 	default:
 		advice += fmt.Sprintf("; order %q needs every position at once, and %q does not", e.Order, api.OrderInterleave)
 	}
-	if !e.HasCatalog && e.SourceCount > 1 {
+	if !e.HasCatalog && !e.IsRenewal && e.SourceCount > 1 {
 		advice += fmt.Sprintf("; with a source catalog from `%s`, a search can have 1,000 sources", catalog.Command)
 	}
 	return fmt.Sprintf("a page token holds %d bytes, but the query and the plan need %d, and the positions of %d sources need %d: %s",
@@ -174,17 +178,19 @@ func (t *Token) reserveRoom() error {
 	return &BudgetError{Usage: usage, Order: walkPlan.Order, SourceCount: len(walkPlan.Sources)}
 }
 
-// addScopeChecksum gives checksum to a plan that has left out its scope hashes, if every state then still fits. Its few bytes
-// decide no method and no slot.
-func (t *Token) addScopeChecksum(checksum int) {
-	const restartWidth = 8 * 8 // The source that it refuses gets a scope hash of its own when it is restarted.
+// addScopeChecksum gives a plan that has left out its scope hashes the longest part of checksum with which every state still fits.
+// Its few bytes decide no method and no slot.
+func (t *Token) addScopeChecksum(checksum plan.ScopeChecksum) {
 	couldReposition := t.checkRepositionedSize() == nil
-	t.Plan.ScopeChecksum = checksum
-	if _, worstExcess := t.measureExcess(); worstExcess > -restartWidth || couldReposition && t.checkRepositionedSize() != nil {
-		t.Plan.ScopeChecksum = 0
-		t.EncodePlan()
+	for length := len(checksum); length >= plan.MinChecksumLength; length = length/2 + length%2 {
+		t.Plan.ScopeChecksum = checksum[:length]
+		if _, worstExcess := t.measureExcess(); worstExcess <= 0 && (!couldReposition || t.checkRepositionedSize() == nil) {
+			t.directory.restoreScopeHashes(t.Plan)
+			return
+		}
 	}
-	t.directory.restoreScopeHashes(t.Plan)
+	t.Plan.ScopeChecksum = nil
+	t.EncodePlan()
 }
 
 // restoreOrders gives the sources that have fallen back to no order their methods in preferred again, if the worst state

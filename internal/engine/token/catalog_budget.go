@@ -59,10 +59,16 @@ func measureMaxWindowSlot(walkPlan *plan.Plan) (maxWidth int) {
 // measureCatalogReserve returns the bits that a walk with a catalog needs besides its fixed bytes and the slots of a
 // window.
 func (t *Token) measureCatalogReserve() int {
-	width, order := globalWidth-8*usualGlobalBytes, t.Plan.Order
-	if order == api.OrderInterleave {
-		return width + outsideWindowWidth*len(t.Plan.Sources)
+	if t.Plan.Order == api.OrderInterleave {
+		return globalWidth - 8*usualGlobalBytes + outsideWindowWidth*len(t.Plan.Sources)
 	}
+	width, cursorWidth := t.measureFrontier(coarseBoundWidth)
+	return width + cursorWidth
+}
+
+// measureFrontier returns the bits of a state with a frontier whose bounds take boundWidth each, and those that its cursors add.
+func (t *Token) measureFrontier(boundWidth int) (width, cursorWidth int) {
+	width, order := globalWidth-8*usualGlobalBytes, t.Plan.Order
 	var tightWidth, worstWidth, maxSlotWidth, tailWidth int
 	for index := range t.Plan.Sources {
 		switch planned := &t.Plan.Sources[index]; getDefaultRole(planned) {
@@ -70,7 +76,7 @@ func (t *Token) measureCatalogReserve() int {
 			if planned.IsScanned && t.Plan.RuleRevision != source.RuleRevisionFormat6 {
 				width, tailWidth = width+scanFormWidth, seekableSourceWidth+rowCountWidthWidth
 			}
-			if width += coarseBoundWidth; !planned.OmitsStreamFormat {
+			if width += boundWidth; !planned.OmitsStreamFormat {
 				width += streamFormatWidth
 			}
 		case roleOwn:
@@ -80,7 +86,7 @@ func (t *Token) measureCatalogReserve() int {
 		default:
 		}
 	}
-	return width + frontierWidth + tailWidth + max(tightWidth, worstWidth+maxSlotWidth)
+	return width + frontierWidth + tailWidth + worstWidth, max(tightWidth-worstWidth, maxSlotWidth)
 }
 
 // canHoldStartedSources reports whether the sources of a window that have consumed a row fit in every later state. They
@@ -124,7 +130,7 @@ func (t *Token) renewInCatalog(index int, candidates []plan.Source) error {
 	t.Plan.Sources[index], t.catalogPlan = renewed, t.catalogPlan.replaceSource(index, choice)
 	assignSlotWidths(t.Plan)
 	t.EncodePlan()
-	return t.checkCatalogRoom()
+	return t.checkLeastState()
 }
 
 // RecordPageSizes makes the tokens that are sealed from t hold what plan.Plan.AdoptPageSize has changed for the sources

@@ -181,8 +181,9 @@ func encodePlan(walkPlan *plan.Plan) []byte {
 			usedLength = len(buffer)
 		}
 	}
-	if walkPlan.ScopeChecksum > 0 {
-		return compress(appendInteger(buffer, walkPlan.ScopeChecksum))
+	for _, sum := range walkPlan.ScopeChecksum {
+		buffer = appendInteger(buffer, sum)
+		usedLength = len(buffer)
 	}
 	return compress(buffer[:usedLength])
 }
@@ -272,8 +273,8 @@ func readSources(reader *textReader, walkPlan *plan.Plan) error {
 			column.set(&walkPlan.Sources[index], reader.readInteger(plan.MaxFileMemoryBytes+1))
 		}
 	}
-	if reader.text != "" {
-		walkPlan.ScopeChecksum = reader.readInteger(plan.MaxScopeChecksum + 1)
+	for reader.text != "" && len(walkPlan.ScopeChecksum) < plan.MaxChecksumLength {
+		walkPlan.ScopeChecksum = append(walkPlan.ScopeChecksum, reader.readInteger(plan.ChecksumModulus))
 	}
 	if reader.hasFailed {
 		return errMalformed

@@ -27,6 +27,8 @@ var (
 	}
 	// worstSizing bounds every state at floorLevel.
 	worstSizing = sizing{rowCountWidth: 32, tieCountWidth: 16, keyWidth: 60, skipWidth: 67, anchorWidth: 16}
+	// renewalSizing is worstSizing for up to a million rows of each source. It only decides whether a restart is refused.
+	renewalSizing = sizing{rowCountWidth: 28, tieCountWidth: 16, keyWidth: 60, anchorWidth: 16}
 )
 
 // getMinimalWidth returns the bits of a source without its cursor and its guards.

@@ -86,6 +86,11 @@ func generateContinuation(random *rand.Rand, planned *plan.Source, key iterator.
 // generateWorstState returns a state at the limits that docs/internals/token-format.md states. Half of its sources are restarted,
 // and those without a key have been moved back.
 func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
+	return generateWorstStateBelow(random, walkPlan, 1<<28)
+}
+
+// generateWorstStateBelow is generateWorstState for sources that have consumed fewer than rowLimit rows.
+func generateWorstStateBelow(random *rand.Rand, walkPlan *plan.Plan, rowLimit int64) *merge.State {
 	state := merge.NewState(walkPlan.GetMergePlan())
 	state.RowOffset, state.Turn, state.StallCost = maxRowOffset, random.IntN(len(state.Sources)), merge.MaxStallCost
 	state.TurnMatches, state.TurnRows, state.Watermark.SourceRank = merge.MaxTurnMatches, 10_000, len(state.Sources)-1
@@ -99,7 +104,7 @@ func generateWorstState(random *rand.Rand, walkPlan *plan.Plan) *merge.State {
 	}[random.IntN(3)]
 	for index := range walkPlan.Sources {
 		planned, current := &walkPlan.Sources[index], &state.Sources[index]
-		current.RowCount, current.IsRestarted = extreme.rowCount-int64(index), random.IntN(2) == 0
+		current.RowCount, current.IsRestarted = min(extreme.rowCount, rowLimit-1)-int64(index), random.IntN(2) == 0
 		if current.Bound = iterator.NewKey(random.Int64N(1 << 57)); hasFormats {
 			current.StreamFormat = source.NewStreamFormat(planned.Name)
 		}

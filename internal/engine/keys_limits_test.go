@@ -160,6 +160,7 @@ func TestChangesAroundUnreadableTimes(t *testing.T) {
 func TestRandomMoveInAVeryLongRunIsMarked(t *testing.T) {
 	for seed, check := range map[uint64]func(*testing.T, *rand.Rand){
 		91004762: checkUnreadableTimes, 97001267: checkRunsOfHiddenTimes, 130000642: checkUnreadableTimes, 6200116: checkRunsOfHiddenTimes,
+		9011060: checkRunsOfHiddenTimes, 9018785: checkRunsOfHiddenTimes,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runFailingSeed(t, "repeats without a mark", check, seed)
@@ -179,7 +180,7 @@ func checkUnreadableTimes(t *testing.T, random *rand.Rand) {
 func TestChangesAroundRunsOfHiddenTimes(t *testing.T) {
 	runRandomCases(t, 5, checkRunsOfHiddenTimes, 473, 731, 890, 1610, 1913, 2012, 2386, 2913, 3350, 100679, 101690, 81000713, 82001127,
 		91001396, 91006903, 91007199, 91008280, 91008506, 91008721, 92004364, 92008812, 92010992, 92013081, 92019797, 92031615, 94001366, 94018377, 130000858,
-		7001828, 7730213, 7730288, 5100798)
+		7001828, 7730213, 7730288, 5100798, 9001061, 9006022)
 }
 
 // These sources send no time at all when the walk starts, and sort by times that they leave out.

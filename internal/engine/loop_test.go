@@ -77,7 +77,7 @@ func TestLongCycleBeforeThePositionRepeatsNoRow(t *testing.T) {
 func TestRandomLongCycleBeforeThePositionRepeatsNoRow(t *testing.T) {
 	runRandomCases(t, 10, func(t *testing.T, random *rand.Rand) {
 		checkRandomCycleOf(t, random.Uint64(), cycleTraits{canPassLongCycle: true})
-	}, 7710298, 7730118, 8813739)
+	}, 7710298, 7730118, 8813739, 9009981)
 }
 
 // The history holds a few rows with 60 sources, and 2,000 with one. The repaired source must complete the walk.
@@ -103,7 +103,7 @@ func TestRandomCycleBeyondTheHistoryRepeatsNoRow(t *testing.T) {
 		}
 		names := selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name })
 		require.True(t, slices.Equal(faulty.listRowNames(), names), "%d rows, %d of them marked", len(names), len(selectRows(rows, isMarked)))
-	}, 605, 641, 714, 2200171, 2200177, 310008207, 6660093)
+	}, 605, 641, 714, 2200171, 2200177, 310008207, 6660093, 9000206, 9001767)
 }
 
 func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }

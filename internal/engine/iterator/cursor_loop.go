@@ -140,11 +140,10 @@ func hasSameKeyAndID(left, right ScannedRow) bool {
 // recoverFromContradiction handles a failure of proof.locate. A loop counts only if a search from the start of the
 // selection meets it, and the source then answers as it did before.
 func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, error) {
-	// An earlier page may have begun this search while the source had a fault. The new one must end within this page.
 	anchored, isKeyless := r.proof.(*anchorProof)
-	if isKeyless && failure.Code == api.SourceChanged && r.attempts.hasStoredSearch && r.hint.stall.length < maxHeldBatches/2 {
-		r.attempts.hasStoredSearch, r.attempts.heldBatchCount, anchored.hasFailedSearch = false, maxHeldBatches, true
-		return r.startSearch()
+	if isKeyless && failure.Code == api.SourceChanged && r.canRepeatStoredSearch() {
+		anchored.hasFailedSearch = true
+		return r.repeatStoredSearch()
 	}
 	if failure.Code == api.SourceChanged && !r.contract.HasKey &&
 		!r.contract.IsAddressable() { // A cycle may hide the anchor.
@@ -166,6 +165,29 @@ func (r *cursorReader) recoverFromContradiction(failure *source.Error) (*Batch, 
 		}
 		return nil, failure
 	})
+}
+
+// confirmRestart continues with restartStream unless a fault explains why a search, which ends with the reply of read, has found
+// the anchor too late. The laps of a cycle imitate insertions.
+func (r *cursorReader) confirmRestart(read *pendingRead, restartStream func() (*Batch, error)) (*Batch, error) {
+	if r.contract.IsAddressable() {
+		return r.rejectShuffle(r.listReplies(), restartStream)
+	}
+	if r.canRepeatStoredSearch() {
+		return r.repeatStoredSearch()
+	}
+	return r.rejectShuffle(r.listReplies(), func() (*Batch, error) { return r.rejectCycle(read.reply, maxJoinLookahead, restartStream) })
+}
+
+// canRepeatStoredSearch reports whether an earlier page has begun the search, and the present page could hold all of it.
+func (r *cursorReader) canRepeatStoredSearch() bool {
+	return r.attempts.hasStoredSearch && r.hint.stall.length < maxHeldBatches/2
+}
+
+// repeatStoredSearch starts a search that ends within this page, since the source may have had a fault during the stored one.
+func (r *cursorReader) repeatStoredSearch() (*Batch, error) {
+	r.attempts.hasStoredSearch, r.attempts.heldBatchCount = false, maxHeldBatches
+	return r.startSearch()
 }
 
 // listReplies returns all replies of the buffer, with second reads that are yet to be sent.

@@ -276,7 +276,11 @@ func (r *cursorReader) locate(read *pendingRead) (*Batch, error) {
 	case err != nil:
 		return r.recoverFromContradiction(toSourceError(err))
 	case found.mayBeShuffled:
-		return r.rejectShuffle(r.listReplies(), func() (*Batch, error) { return r.useLocation(read, located, found) })
+		use := func() (*Batch, error) { return r.useLocation(read, located, found) }
+		if found.outcome == outcomeMissed {
+			return r.confirmRestart(read, use)
+		}
+		return r.rejectShuffle(r.listReplies(), use)
 	}
 	return r.useLocation(read, located, found)
 }

@@ -113,10 +113,7 @@ func (r *cursorReader) replaceHint(read *pendingRead) (*Batch, error) {
 		return r.retry()
 	}
 	if hint.stage != stageNone || !r.contract.IsAddressable() || hint.index == 0 || r.attempts.searchCount > 0 {
-		if err := r.restartUnreachableTies(); err != nil {
-			return nil, err
-		}
-		return r.startSearch()
+		return r.searchAgain(read)
 	}
 	r.closeBuffer()
 	r.attempts.searchCount++
@@ -134,9 +131,9 @@ type tieRestarter interface {
 	restartTies() error
 }
 
-// restartUnreachableTies is the last resort of a position with a key. It applies if the rows of the buffer have already
-// led to a search since the last new row, which a further search would then only repeat.
-func (r *cursorReader) restartUnreachableTies() error {
+// searchAgain starts a search after the buffer, which ends with the reply of read. If those rows have already led to one since the
+// last new row, a further search would only repeat it. A position with a key then gives up its ties, as the last resort.
+func (r *cursorReader) searchAgain(read *pendingRead) (*Batch, error) {
 	restarter, hasKey := r.proof.(tieRestarter)
 	digest := addRowsToDigest(uint32(len(r.buffer.rows)), r.buffer.rows)
 	// A window without the row at which a search has ended comes from a cursor that leads back, which is refused instead.
@@ -145,9 +142,13 @@ func (r *cursorReader) restartUnreachableTies() error {
 	case !slices.Contains(r.attempts.missedDigests, digest):
 		r.attempts.missedDigests = append(r.attempts.missedDigests, digest)
 	case hasKey && spansPosition && !hasDuplicates(r.buffer.rows):
-		return restarter.restartTies()
+		if err := restarter.restartTies(); err != nil {
+			return nil, err
+		}
+	case !spansPosition && r.attempts.foundHash != 0 && !r.contract.IsAddressable():
+		return r.rejectCycle(read.reply, maxJoinLookahead, r.startSearch)
 	}
-	return nil
+	return r.startSearch()
 }
 
 // findNearbyIndex returns the index from which a position is sought that deletions have shifted. If one reply does

@@ -331,12 +331,18 @@ func (p *mixedProof) completeLocation(rows, completed *window, found location, i
 	if p.keyed.tieCount == 0 {
 		p.recordRunStart(rows.rows[:start], found.outcome)
 	}
+	plain := keyedProof{keyedPosition: p.keyed.keyedPosition, rules: p.plainRules}
+	// The search passes the cut that the ids give, so its later windows without the rows that lack a key need the same rules.
+	if found.outcome == outcomeAhead && p.keyed.rules == p.fixedRules && start < end && plain.canCompareIDs() {
+		last := &rows.rows[end-1]
+		p.hasUnkeyedTies = p.hasUnkeyedTies || last.Key.HasValue() && !plain.isBeforeAnchor(last)
+	}
 	if found.outcome != outcomeFound || p.keyed.rules != p.fixedRules {
 		return found, nil
 	}
 	p.hasUnkeyedTies = p.hasUnkeyedTies || p.hasPassedUnkeyedTies && start == 0 && p.keyed.tieCount > 0
 	// The ids contradict this cut, so a shorter window without the rows that lack a key needs the same rules to find it.
-	if plain := (keyedProof{keyedPosition: p.keyed.keyedPosition, rules: p.plainRules}); found.cut < len(rows.rows) {
+	if found.cut < len(rows.rows) {
 		next := &rows.rows[found.cut]
 		p.hasUnkeyedTies = p.hasUnkeyedTies || next.Key.HasValue() && plain.isBeforeAnchor(next)
 	}

@@ -80,16 +80,27 @@ func (f turnForecast) simulateTurns(spareCount int) *turnForecast {
 	state := f.walk.state
 	f.spareCount = spareCount
 	f.sources = make([]sourceForecast, len(state.Sources))
-	index, turnRows, turnMatches := state.Turn, state.TurnRows, state.TurnMatches
-	for idleCount := 0; idleCount < len(f.sources) && !f.isSufficient(); idleCount++ {
-		if f.addTurn(index, turnRows, turnMatches) {
-			idleCount = -1
-		}
-		index = (index + 1) % len(f.sources)
-		f.stepCount++
-		turnRows = 0
-		turnMatches = 0
+	// offsets holds the distances from state.Turn of the sources that may have a further turn. A long read-ahead takes thousands of
+	// rounds, in which most sources may wait for a slot.
+	sourceCount, turnRows, turnMatches := len(f.sources), state.TurnRows, state.TurnMatches
+	offsets := make([]int, sourceCount)
+	for offset := range offsets {
+		offsets[offset] = offset
 	}
+	for roundStart := 0; len(offsets) > 0; roundStart += sourceCount {
+		remaining := offsets[:0]
+		for _, offset := range offsets {
+			if f.isSufficient() {
+				return &f
+			}
+			if f.addTurn((state.Turn+offset)%sourceCount, turnRows, turnMatches) {
+				remaining, f.stepCount = append(remaining, offset), roundStart+offset+1
+			}
+			turnRows, turnMatches = 0, 0
+		}
+		offsets = remaining
+	}
+	f.stepCount += sourceCount // The turn has passed every source once more.
 	return &f
 }
 

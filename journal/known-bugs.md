@@ -57,7 +57,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K20 | A tie that moves within over 1,000 unordered ties, or 10 replies of them, repeats once unmarked. | No fix exists, or an attempt failed. |
 | K21 | Such a run repeats with the mark while each pass loses a tie, and fails after 255 passes. The source must be restarted. | Breaks no promise. |
 | K22 | A change beside the position of an unordered source, or retention of its anchor, fails the bookmark with `source_changed` until the source is read again from its start. | Breaks no promise. [The excess over d9fd47e2 is fixed.](bugs/paging/only-consumed-row-refuses-a-source.md) |
-| K23 | A bookmark that `run_ahead` refused after 128 replies stays refused when the source is repaired, until the guard is turned off. | A fix is known. |
 | K24 | Offsets that shift back and forth during a read give an unchanged tie `may_repeat` (5 of 33 runs). | An attempt was undone. |
 | K25 | After a change in an unordered source, or in a full token, all remaining rows of a source can carry `may_repeat`. | Not examined. |
 | K26 | A full token cannot notice a change of a source's settings, so such a change can lose or repeat rows. The source is listed as unverified. | [Up to 8 changed sources are refused; more are not.](bugs/paging/full-token-drops-its-scopes.md) |

@@ -417,12 +417,21 @@ func TestCursorToTheFirstRowOfAnOrderlessSourceRepeatsNoRow(t *testing.T) {
 }
 
 func TestDeepWalkWithTheRunAheadGuardContinuesAfterARepair(t *testing.T) {
-	knownbug.Run(t, "the run-ahead cursor found a cycle", func(t *testing.T) {
-		faulty := newTestSources(1, 4000, setPageSize(10, source.CursorOpaque))[0]
+	runRandomCases(t, 200, func(t *testing.T, random *rand.Rand) {
+		const maxPageSize = 10
+		faulty := newOrderlessSources(1, pick(random, 4000, 9000), source.CursorOpaque)[0]
+		faulty.capabilities.MaxPageSize, faulty.capabilities.FixedPageSize = maxPageSize, random.IntN(4) == 0
+		faulty.scramblesIDs, faulty.mintsCursors = random.IntN(2) == 0, random.IntN(2) == 0
 		node := newEngineOf(t, []*Source{newEngineSource(faulty.name, runAheadSource{faulty}, false)}, 512<<20)
-		faulty.intercept = goBackAt(100, 3500)
-		names, request, err := walkUntilError(t, node, api.SearchRequest{Query: "*"})
+		end, pageSize := 3000+random.IntN(900), pick(random, 50, 1000)
+		faulty.intercept = goBackAt(pick(random, 100, random.IntN(end), end-300), end)
+		names, request, err := walkUntilError(t, node, api.SearchRequest{Query: "*", PageSize: &pageSize})
 		requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+		earlierCount, _ := sumSourceLoad([]*testSource{faulty})
+		_, err = search(t, node, request)
+		requireSourceFailure(t, err, faulty.name, api.SourceCursorLoop)
+		laterCount, _ := sumSourceLoad([]*testSource{faulty})
+		require.Less(t, laterCount-earlierCount, (end+10*pageSize)/(maxPageSize-1)+20, "requests of a refused page, which may read one lap")
 		faulty.update(func() { faulty.intercept = nil })
 		require.Equal(t, faulty.listRowNames(), append(names, requireWalk(t, node, request)...))
 	})

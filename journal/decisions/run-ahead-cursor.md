@@ -45,7 +45,6 @@ The reads of one source are accepted in order, so a second cursor whose ahead re
 ## Limits
 - The walk stops when the cycle is found, which can be before rows that precede the first repeat.
 - After a refusal the ahead cursor has passed the bad link, and a repaired source looks the same from there. An error carries no new
-  token, so only a replay within one request can tell; it is bounded at 128 replies. A replay over `recovering` pages would either
-  never report the loop or end in the same state. Deeper walks continue when the guard is turned off.
+  token, so each refused page [reads one lap of the cycle](../bugs/paging/run-ahead-refuses-a-repaired-source.md) to tell the two apart.
 - The two cursors use different limits. A source that loops only at one exact cursor can let the ahead cursor through; the
   default guards still apply.

@@ -273,11 +273,9 @@ func (r *cursorReader) recoverFrom(failure *source.Error) (*Batch, error) {
 		return r.replaceExpiredCursor(failure)
 	// The remaining cases replace a cursor that the source gave while it looped, since it may have been repaired.
 	case failure.Code != api.SourceCursorLoop:
-	case r.contract.IsGuarded() && !r.hasRebuiltGuard &&
-		r.rowCount <= maxHeldBatches*r.getMaxLimit()/4:
-		// A token from the middle of this search could hold the state of the guard again.
-		attempts.heldBatchCount, r.hasRebuiltGuard = maxHeldBatches, true
-		return r.startSearch()
+	case r.contract.IsGuarded() && !r.hasRebuiltGuard:
+		r.hasRebuiltGuard = true
+		return r.confirmGuardCycle(failure)
 	case r.hasNewRows || attempts.retryCount+attempts.searchCount > 0:
 	case r.hint.next.Valid:
 		return r.retry()

@@ -8,20 +8,14 @@ The project's own reviews and fuzzers found these. Each test is expected to fail
 | After a start time, the rows of a source that has no time at all are left out. | See the proofs below. | `TestOnlyRowOfANullsLastSourceFollowsAStartTime` |
 | In `oldest`, a row without a time that replaces all others of a REST source lacks `late`. | A source that has always had that row last in both orders answers alike, unless its end was read before. | `TestRowWithoutATimeThatReplacesAllOthersOfANullsLastSourceIsLate` |
 | A match with an unreadable time ends Previous. | It ties with another neighbor in each direction, so among several sources the opposite order is not the reverse. The token would need both neighbors' keys. | `TestWalkTurnsAfterAnUnreadableTime` |
-| A deep walk with `run_ahead` stays refused after the repair. | A refusal carries no new token, so the check must fit in one request (run-ahead-cursor.md). | `TestDeepWalkWithTheRunAheadGuardContinuesAfterARepair` |
 
 ## Attempts
 
-These four changes were built together, run against the tests of `internal/engine`, and discarded.
+These changes were built together, run against the tests of `internal/engine`, and discarded.
 
 - **Rows without a time after a start time.** Delivering them at the end passes the bug's test, but `TestNavigationSimulation` (seeds 83 and 94) then gets more rows than the walk has. A source that loses its times during the walk is handled (journal/bugs/paging/unread-source-loses-its-tail.md).
 - **The missing `late`.** Treating the tail of every source that may sort nulls last as ambiguous passes the bug's test. But rows 0 to 8 replaced by row 10 answer as rows 0 to 8 and 10 do after losing 0 to 8. In the second history row 10 is unchanged, and must not be `late`.
 - **Previous after an unreadable time.** Without the obstacle, row 3 appears on the pages on both sides of the turn. A second attempt turned only walks over one source, at the first match of the page. Of 104 previous pages, 13 lacked the row with the unreadable time.
-- **The deep walk with `run_ahead`.** Without the bound of 128 replies the bug's test passes. Each page of a source that still loops would then replay the whole walk before it names the source, with no limit on its requests.
-
-## Proof for `run_ahead`
-
-Let a token be refused because its second cursor has passed a bad link and has come round to the first. A refusal gives no new token, so the same one is sent after the repair. The looping source and the repaired one differ only in the reply at that link. Opaque cursors reach it only through every reply before it, from the start or from a cursor of the token, and a long cycle puts it any number of replies beyond all three. A page with a bounded number of requests thus treats both sources alike. If it goes on in both, no token reports the loop. A fix has to refuse with a token whose cursor lies at the link, which takes the second phase of Floyd's algorithm and a third cursor.
 
 ## Proofs for sources with a key
 

@@ -29,7 +29,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 ### Limits and access
 - A healthy source without `limits` whose latency varies by seconds [can be taken for a queue](bugs/operations/many-nodes-do-not-bound-a-queue.md), which fails up to 4% of its reads.
 - A node with `memory_limit: 64MiB` reached 73 MiB with one client that read rows of 900 KB, text files of 6 MB and 60 sources. Probably that is [the bound of a request that is alone](bugs/gateway/overloaded-gateway-exceeds-small-memory-limit.md).
-- The rate of new scans on one node was 22 pages/s, where d9fd47e2 had 32. Scans now get more memory, but [no run on an idle machine shows the result](bugs/operations/burst-of-new-scans-collapses-a-node.md#the-share-of-the-scans).
+- The rate of new scans on one node [is 25 pages/s](bugs/operations/burst-of-new-scans-collapses-a-node.md#the-share-of-the-scans), where d9fd47e2 had 33.
 - The larger lease of new scans lowered their simulated rate at 512 MiB from 34 to 23 pages/s. One disturbed run of `BenchmarkOverload` then had a peak of 16 scans a second, against 21 to 24 with 62fbb870.
 - A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870, mostly for the hop through a source's owner.
 - A word scan of a large Maildir [has about half of its earlier speed](bugs/imap/open-folder-resets-rotated-index.md).

@@ -30,12 +30,13 @@ A cache of the compressed source names was tried first and dropped, because the 
 In a heap profile, the 5,000 connections and the pages that were being planned lowered the capacity from 230 MiB to about 125. The scans got 62% of that, and held 66 to 85 MiB while no other page wanted the rest.
 They may now use all but an eighth of the capacity and twice what other pages hold, up to their 28% of `memory_limit`, and held 104 to 142 MiB (`TestScansUseTheLoweredCapacityThatCheapPagesDoNot`).
 
-The gain in the rate is not established. These runs alternated on 32 cores with a load average of 45 to 105.
+These runs alternated on an idle machine with 32 cores, five times each.
 
-| Build | Pages/s | Peak, MiB |
-| --- | --- | --- |
-| d9fd47e2 | 9.7, 15.6, 0.6 | 469 to 611 |
-| the earlier share | 9.2, 8.6, 25.1, 18.3 | 465 to 486 |
-| the larger share | 14.2, 22.9, 21.8 | 470 to 475 |
+| Runs | Build | Within 512 MiB | Peak, MiB | Pages/s |
+| --- | --- | --- | --- | --- |
+| alone | d9fd47e2 | 5 of 5 | 464 to 477 | 31.4 to 35.5 |
+| alone | 4406786d | 5 of 5 | 446 to 450 | 24.8 to 25.0 |
+| three at a time | d9fd47e2 | 10 of 15 | 467 to 672 | 0.3 to 13.1 |
+| three at a time | 4406786d | 15 of 15 | 467 to 471 | 15.1 to 18.6 |
 
 Planning the pages that are then refused took 28% of the CPU time and about 35 MB. Refusing a scan before its plan, when its account already fills the queue, is the next thing to try.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/testutil/filesample"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const excelXMLRoot = `<?xml version="1.0"?><Workbook xmlns="urn:schemas-microsoft-com:office:spreadsheet" xmlns:ss="urn:schemas-microsoft-com:office:spreadsheet">`
@@ -252,4 +253,13 @@ func TestSearchesTheLabelsOfAnOpenDocumentChart(t *testing.T) {
 	assertPhrases(t, readChart(strings.Replace(amount, ">K<", ">%<", 1)+formatStyle("value")+chart), "$2,345.7%")
 	assert.False(t, hasPhrase(readChart(formatStyle("none")+chart), "$2,345.7K"))
 	assert.False(t, hasPhrase(readChart(formatStyle("value")+table), "$2,345.7K"))
+}
+
+func TestSearchesTheConditionalFormatAndTheLocalMonthOfACell(t *testing.T) {
+	knownbug.Run(t, `(?s)"2.3M" is not in.*"März 2024" is not in`, func(t *testing.T) {
+		assertPhrases(t, readContent(t, "a", filesample.BuildOffice("xl/styles.xml", `<dxfs><dxf><numFmt numFmtId="164" formatCode="0.0,,\M"/></dxf></dxfs>`,
+			"xl/worksheets/sheet1.xml", `<c r="A1"><v>2345678</v></c><conditionalFormatting sqref="A1">`+
+				`<cfRule type="cellIs" dxfId="0" operator="greaterThan"><formula>0</formula></cfRule></conditionalFormatting>`)), "2.3M")
+		assertPhrases(t, readCell(t, "", "[$-407]mmmm yyyy", "45352"), "März 2024")
+	})
 }

@@ -17,3 +17,10 @@ var errStorageAbsent = &source.Error{Code: api.SourceChanged, Transient: true, D
 func (s *session) hasAssignedUIDs(folders []folder) bool {
 	return len(s.refusedFolders) > 0 || slices.ContainsFunc(folders, func(listed folder) bool { return listed.lastUID > 0 })
 }
+
+// hasNewStorage reports whether folders look like a storage that was created during the walk, and has received some mail: no message has left any
+// of them, and the folders that the walk has finished had more than twice their UIDs.
+func (p progress) hasNewStorage(folders []folder) bool {
+	finishedUIDCount := p.sums.detectPointMapping(folders).removeOffset(p.sums)[0]
+	return finishedUIDCount > 2*sumLastUIDs(folders) && !slices.ContainsFunc(folders, func(listed folder) bool { return listed.countRemovals() > 0 })
+}

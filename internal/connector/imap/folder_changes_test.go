@@ -49,7 +49,8 @@ func (f fixture) testCreatedFolders(t *testing.T) {
 	for index, route := range routes {
 		remainder := conformance.ReadRows(t, route, requests[index])
 		assert.Subset(t, listMember(t, remainder, "subject"), []string{folders[5] + "0", folders[5] + "4"})
-		assert.Len(t, selectUnmarked(remainder), 3)
+		assert.Equal(t, conformance.ListIDs(remainder[:3]), conformance.ListIDs(selectUnmarked(remainder)))
+		assert.Equal(t, conformance.ListIDs(conformance.ReadRows(t, route, source.PageRequest{})), conformance.ListIDs(remainder[3:]))
 	}
 }
 

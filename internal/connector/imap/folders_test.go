@@ -136,6 +136,7 @@ func (f fixture) testManyMoves(t *testing.T) {
 	assert.Len(t, rows, 7)
 	rows = conformance.ReadRows(t, connector, source.PageRequest{Cursor: next})
 	assert.Contains(t, listMember(t, rows, "subject"), folders[5]+"0")
+	assert.Equal(t, conformance.ListIDs(conformance.ReadRows(t, connector, source.PageRequest{})), conformance.ListIDs(rows))
 	assert.Empty(t, selectUnmarked(rows))
 }
 

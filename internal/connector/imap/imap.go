@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/connector/common/spelling"
 	"github.com/fedsearch/fedsearch/internal/content/email"
@@ -56,6 +58,8 @@ type connector struct {
 	// scanSlotsByMailbox holds a *semaphore.Weighted of maxScanCount for each mailbox key.
 	scanSlotsByMailbox sync.Map
 	maxScanCount       int
+	// longReplySlots has the size maxLongReplyCount.
+	longReplySlots *semaphore.Weighted
 	// maxTimeOrderMailboxCount bounds the mailboxes of a request in a time order.
 	maxTimeOrderMailboxCount int
 	// getAccessToken is nil unless the source logs in with XOAUTH2.
@@ -75,7 +79,7 @@ type connector struct {
 // Open returns the connector of a source of type imap.
 func Open(settings *config.Source, environment source.Environment) (source.Connector, error) {
 	spelling.BuildTables()
-	c := new(connector)
+	c := &connector{longReplySlots: semaphore.NewWeighted(maxLongReplyCount)}
 	c.minRoundTrip.Store(math.MaxInt64)
 	var err error
 	c.options, err = decodeOptions(settings)

@@ -257,13 +257,15 @@ func TestEndOfARefusalIsNoticedDespiteHints(t *testing.T) {
 	server.modify(func() { server.isRefused[refused] = true })
 	connector := server.openConnector(t)
 	request := source.PageRequest{Order: source.OrderNewest, MaxHintBytes: connector.Capabilities().MaxHintBytes}
+	var ids []string
 	for range 3 {
-		require.Len(t, fetchPage(t, connector, &request, 10), 10)
+		ids = fetchPage(t, connector, &request, 10)
+		require.Len(t, ids, 10)
 	}
 	server.modify(func() { clear(server.isRefused) })
 	rows := conformance.ReadRows(t, server.openConnector(t), source.PageRequest{Order: request.Order, Cursor: request.Cursor, Limit: 1000})
 	assert.Contains(t, string(rows[0].JSON), interruptionPart)
 	assert.True(t, rows[0].MayRepeat)
 	expected := server.listSortedIDs(request.Order)
-	assert.Equal(t, expected[len(expected)-len(rows)+1:], conformance.ListIDs(rows[1:]))
+	assert.Equal(t, expected[slices.Index(expected, ids[9])+1:], conformance.ListIDs(rows[1:]))
 }

@@ -19,6 +19,8 @@ type page struct {
 	next     source.Cursor
 	// appendHints, if set, completes the cursors once the rows are known.
 	appendHints func(*page) error
+	// buildDeferred, if set, returns the actual page, which has more than Limit messages. Only folderWalk.listMessages sets it.
+	buildDeferred func() (page, error)
 }
 
 // truncate keeps at most messageCount messages. It requires that messageCount is positive.
@@ -32,6 +34,7 @@ func (p *page) truncate(messageCount int) {
 func (c *connector) FetchPage(ctx context.Context, pageRequest source.PageRequest, yield func(*source.Row) error) (source.Cursor, error) {
 	r := c.newRequest(pageRequest)
 	defer r.account.detach()
+	defer r.releaseLongReplySlot()
 	if len(r.Locators) > 0 {
 		return source.Cursor{}, r.fetchLocatedRows(ctx, yield)
 	}

@@ -111,9 +111,7 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 	}
 	if position.folderKey == 0 {
 		p.hasUniqueStart = p.hasTrailer && !slices.ContainsFunc(folders, func(f folder) bool { return f.sharesUIDValidity() })
-		for index := range folders {
-			p.removals += folders[index].getRemovalHash()
-		}
+		p.removals += sumRemovalHashes(folders)
 	}
 	if finished != nil {
 		p.sums = p.sums.addTerm(points.computePoint(finished.key), uint64(finished.lastUID))
@@ -127,9 +125,6 @@ func findNextFolder(position uidPosition, finished *folder, folders []folder) (u
 		next.folderKey = folders[index].key
 		if p.reread == rereadsNothing && (p.sums.hasFolderKey(folders[index].alternateKey, folders[:index], points) || p.mayHaveReadFolder(folders, index)) {
 			return position, nil, errFolderCopied
-		}
-		if p.hasTrailer && !p.hasNewCopies(folders) && p.mayReplaceReadFolder(folders, index) {
-			p.markRemainder()
 		}
 		next.progress = p
 		return next, &folders[index], nil
@@ -175,29 +170,28 @@ func (p progress) findUnreadIndex(folderKey uint32, folders []folder) int {
 	return slices.IndexFunc(folders, func(f folder) bool { return f.key > folderKey && !f.sharesUIDValidity() })
 }
 
-// mayHaveReadFolder reports whether a walk without hasUniqueStart may have read folders[index] under its alternateKey.
+// mayHaveReadFolder reports whether a walk without hasUniqueStart may have read folders[index] under its alternateKey. Either sums
+// proves that only the folders before it were read, or removals that it has had its key since the start.
 func (p progress) mayHaveReadFolder(folders []folder, index int) bool {
 	next := &folders[index]
-	if p.hasUniqueStart || next.alternateKey == 0 || !p.hasTrailer && !next.sharesUIDValidity() {
-		return false
-	}
-	return p.mayReplaceReadFolder(folders, index)
-}
-
-// mayReplaceReadFolder reports whether the walk may have read the messages of folders[index] under another key. Either sums
-// proves that only the folders before it were read, or removals that it has had its key since the start.
-func (p progress) mayReplaceReadFolder(folders []folder, index int) bool {
-	if folders[index].messageCount == 0 {
-		return false
-	}
-	for _, unread := range folders[index:] {
-		p.removals = (p.removals - unread.getRemovalHash()) & p.getRemovalMask()
-	}
-	if !p.hasRemovals(slices.Concat(folders[:index], folders[index+1:])) {
+	if p.hasUniqueStart || next.alternateKey == 0 || !p.hasTrailer && !next.sharesUIDValidity() || !p.mayBeNewFolder(folders, index) {
 		return false
 	}
 	_, isSolved := p.sums.searchGrowth(folders[:index], p.sums.detectPointMapping(folders))
 	return !isSolved
+}
+
+// mayBeNewFolder reports whether folders[index], the first unread one, has messages and may have got its key during the walk.
+func (p progress) mayBeNewFolder(folders []folder, index int) bool {
+	p = p.subtractRemovals(sumRemovalHashes(folders[index:]))
+	return folders[index].messageCount > 0 && p.removals != 0 && p.hasRemovals(slices.Concat(folders[:index], folders[index+1:]))
+}
+
+func sumRemovalHashes(folders []folder) (sum uint32) {
+	for index := range folders {
+		sum += folders[index].getRemovalHash()
+	}
+	return sum
 }
 
 // suspendCopies records the folder of current and its copies as finished at current.uid, so that the second pass reads the remainder

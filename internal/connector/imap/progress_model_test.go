@@ -81,6 +81,7 @@ func (m *mailboxModel) readUIDs(t *testing.T, uidCount int) (isAtEnd bool, err e
 		if number := m.folders[index].messages[m.position.uid]; m.position.progress.reread == rereadsNothing {
 			m.deliveryCounts[number]++
 		} else {
+			require.True(t, number == 0 || m.deliveryCounts[number] == 0 || current.sharesUIDValidity(), "message %d repeats outside of a copied folder", number)
 			m.isReread[number] = true
 		}
 		m.position.uid++
@@ -182,4 +183,22 @@ func TestRandomCopiesAndMovesLoseNoMessage(t *testing.T) {
 		}
 	}
 	assert.Greater(t, finishedCount, seedCount/3)
+}
+
+func TestRequestSolvesTheSameGrowthOnce(t *testing.T) {
+	model := newMailboxModel(8, 2)
+	_, err := model.readUIDs(t, 9)
+	require.NoError(t, err)
+	for _, grown := range model.folders[:maxGrownCount] {
+		model.appendMessage(grown)
+	}
+	folders, sums := model.listFolders(t), model.position.progress.sums
+	var walk folderWalk
+	require.True(t, walk.hasOnlyGrowth(sums, folders, 4))
+	solved := walk.solvedDifference
+	require.NotZero(t, solved)
+	sums = sums.addTerm(sums.detectPointMapping(folders).computePoint(folders[4].key), uint64(folders[4].lastUID))
+	require.True(t, walk.hasOnlyGrowth(sums, folders, 5))
+	assert.Equal(t, solved, walk.solvedDifference, "the next folder has another input")
+	assert.False(t, walk.hasOnlyGrowth(sums, folders[1:], 4), "a finished folder is missing")
 }

@@ -2,6 +2,7 @@ package imap
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -167,6 +168,32 @@ func TestGmailFolderAtItsSizeLimitGetsAWithheldRow(t *testing.T) {
 					assert.Equal(t, expectedCount, len(descriptions)-messageCount, "%v in %v: %v", test, order, descriptions)
 				}
 			}
+		}
+	}
+}
+
+func TestTimeOrderThatHasMetARefusalWaitsForTheEndOfAFurtherOne(t *testing.T) {
+	var refusedNames atomic.Value
+	for variant := range 4 {
+		order := []source.Order{source.OrderOldest, source.OrderNewest}[variant&1]
+		refusedNames.Store("A")
+		connector := newFolderRefusingServer(&refusedNames, true).openFolder(t, "*", []string{"", "time_source: arrival"}[variant>>1])
+		rows := conformance.ReadRows(t, connector, source.PageRequest{Order: order})
+		for index, row := range rows[:len(rows)-1] {
+			request := source.PageRequest{Order: order, Cursor: source.NewCursor(row.Cursor)}
+			precedesCopy := path.Ext(string(row.ID)) == path.Ext(string(rows[index+1].ID)) // Copies have the same UID.
+			for _, laterNames := range []string{"AB", "AE", "ABDE"} {
+				refusedNames.Store(laterNames)
+				following, _, err := conformance.FetchRows(t.Context(), connector, request)
+				// A cursor among copies has one digest for the refusals and the delivered copies, of which the server now withholds some.
+				if precedesCopy && err == nil {
+					require.Contains(t, string(following[0].JSON), interruptionPart)
+					continue
+				}
+				conformance.RequireFailure(t, connector, request, api.SourceChanged, "refuses other folders")
+			}
+			refusedNames.Store("A")
+			assert.Equal(t, conformance.ListIDs(rows[index+1:]), conformance.ListIDs(conformance.ReadRows(t, connector, request)))
 		}
 	}
 }

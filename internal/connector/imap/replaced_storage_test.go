@@ -103,3 +103,50 @@ func TestFolderWithANewUIDValidityRepeatsNoMailUnmarked(t *testing.T) {
 		}
 	}
 }
+
+// readAfterChange reads rowCount rows of an interleave over before, and returns the request for the remainder, which finds after.
+func readAfterChange(t *testing.T, connector source.Connector, stateByName *atomic.Pointer[map[string]folderState], before, after map[string]folderState, rowCount int) source.PageRequest {
+	stateByName.Store(&before)
+	rows := conformance.ReadRows(t, connector, source.PageRequest{})
+	stateByName.Store(&after)
+	return source.PageRequest{Cursor: source.NewCursor(rows[rowCount-1].Cursor), Limit: 100}
+}
+
+func TestInterleaveWaitsForAnAbsentStorageInWhichMailHasArrived(t *testing.T) {
+	present := buildFolderStates(strings.Fields("A B C D INBOX")...)
+	absent := map[string]folderState{"INBOX": {uidValidity: 200, lastUID: 2, messageCount: 2}}
+	var stateByName atomic.Pointer[map[string]folderState]
+	for _, keys := range []string{"", "mailboxes: [ann]"} {
+		connector := newStorageServer(&stateByName).openFolder(t, "*", keys)
+		request := readAfterChange(t, connector, &stateByName, present, absent, 7)
+		_, request.Cursor, _ = conformance.FetchRows(t.Context(), connector, request)
+		conformance.RequireFailure(t, connector, request, api.SourceChanged, "storage")
+		stateByName.Store(&present)
+		assert.Subset(t, listMember(t, conformance.ReadRows(t, connector, request), fieldFolder), []string{"D", "INBOX"})
+	}
+}
+
+func TestNewMailInManyFinishedFoldersMarksNoEarlierMail(t *testing.T) {
+	var stateByName atomic.Pointer[map[string]folderState]
+	server := newStorageServer(&stateByName)
+	for _, test := range []struct {
+		createdCount int
+		hasRefusal   bool
+	}{{1, false}, {2, false}, {maxCreatedCount, false}, {0, true}, {2, true}} {
+		server.getStatus = func(command string) string {
+			return map[bool]string{true: "BAD denied"}[test.hasRefusal && strings.Contains(command, `"Refused"`)]
+		}
+		before := buildFolderStates(strings.Fields("A B C D E F G Refused")...)
+		after := maps.Clone(before)
+		for name := range strings.FieldsSeq("A B C D") {
+			after[name] = folderState{uidValidity: before[name].uidValidity, lastUID: 3, messageCount: 3}
+		}
+		for index := range test.createdCount {
+			after[fmt.Sprint("New", index)] = folderState{uidValidity: 200 + uint32(index), lastUID: 2, messageCount: 2}
+		}
+		connector := server.openFolder(t, "*", "")
+		remainder := conformance.ReadRows(t, connector, readAfterChange(t, connector, &stateByName, before, after, 9))
+		assert.Len(t, remainder, 7+2*test.createdCount-map[bool]int{true: 1}[test.hasRefusal], "%+v", test)
+		assert.Equal(t, strings.Fields("E F F G G"), listMember(t, selectUnmarked(remainder)[:min(5, len(selectUnmarked(remainder)))], fieldFolder), "%+v", test)
+	}
+}

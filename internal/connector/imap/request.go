@@ -39,7 +39,8 @@ type request struct {
 	// readsLabels is true if a search also reads the labels of Gmail.
 	readsLabels bool
 	// scanLimit is the limit of the caller. Limit is at most Capabilities.GetMaxLimit.
-	scanLimit int
+	scanLimit          int
+	holdsLongReplySlot bool
 	// probeOnce sets opensOtherMailbox, the result of probeMailboxes.
 	probeOnce         sync.Once
 	opensOtherMailbox bool

@@ -48,6 +48,55 @@ func (p *progress) markRemainder() {
 	}
 }
 
+// markReplacedFolder applies markRemainder to next, the start of a folder, if the first pass may have read that folder under another key.
+// refusalHash is that of the present refusal, or 0.
+func (w *folderWalk) markReplacedFolder(next *uidPosition, folders []folder, refusalHash uint32) {
+	p := &next.progress
+	if !p.hasTrailer || p.isCatchingUp || p.hasNewCopies(folders) {
+		return
+	}
+	index := slices.IndexFunc(folders, func(listed folder) bool { return listed.key == next.folderKey })
+	// removals holds refusalHash if the refusal has lasted since the start.
+	addends := slices.Compact([]uint32{0, refusalHash})
+	for _, addend := range addends {
+		if !p.subtractRemovals(addend).mayBeNewFolder(folders, index) {
+			return
+		}
+	}
+	if w.hasOnlyGrowth(p.sums, folders, index) {
+		return
+	}
+	// Without its trailer, removals tolerates fewer created folders. So those that it can identify count as present since the start.
+	unreadHash := sumRemovalHashes(folders[index:])
+	for _, addend := range addends {
+		if !p.subtractRemovals(unreadHash + addend).hasRemovals(folders) {
+			p.removals = unreadHash + addend
+			break
+		}
+	}
+	p.markRemainder()
+	p.removals &= p.getRemovalMask()
+}
+
+func (p progress) subtractRemovals(hash uint32) progress {
+	p.removals = (p.removals - hash) & p.getRemovalMask()
+	return p
+}
+
+// hasOnlyGrowth reports whether the growth of folders[:finishedCount] explains s. That search can take maxTrialCount trials, and has
+// the same input at every folder that a request passes.
+func (w *folderWalk) hasOnlyGrowth(s powerSums, folders []folder, finishedCount int) bool {
+	points := s.detectPointMapping(folders)
+	difference := s.subtractFolders(folders[:finishedCount], points)
+	if difference != w.solvedDifference {
+		if _, isSolved := s.searchGrowth(folders[:finishedCount], points); !isSolved {
+			return false
+		}
+		w.solvedDifference = difference
+	}
+	return true
+}
+
 // hasCopiedFolder reports whether s has a term for the UIDVALIDITY that several of folders now share, so that all of those are unread under their keys.
 func (s powerSums) hasCopiedFolder(folders []folder, points pointMapping) bool {
 	isTested := map[uint32]bool{}
@@ -62,8 +111,10 @@ func (s powerSums) hasCopiedFolder(folders []folder, points pointMapping) bool {
 }
 
 // recoverWalk returns the reply to a request whose cursor cannot be continued exactly, for the reason cause.
-func (w *folderWalk) recoverWalk(cause error) (page, error) {
+func (w *folderWalk) recoverWalk(cause error, folders []folder) (page, error) {
 	switch {
+	case len(w.refusedFolders) == 0 && w.after.progress.hasNewStorage(folders):
+		return page{}, errStorageAbsent // A second reading would end the mailbox without the absent mail.
 	case !w.layout.fitsRereadScope(), errors.Is(cause, errRefusalsChanged):
 		return page{}, cause
 	case w.after.progress.reread == rereadsMailbox:

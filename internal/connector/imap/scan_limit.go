@@ -1,7 +1,11 @@
 package imap
 
 import (
+	"context"
+
 	"github.com/fedsearch/fedsearch/internal/connector/imap/wire"
+	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 // Dovecot lists the directory of a Maildir for the first body after each EXAMINE, and no folder may stay open between two round trips.
@@ -14,14 +18,23 @@ const (
 	// sizeSampleCount messages give that expectation. Their structures lack the header, which has about usualHeaderBytes.
 	sizeSampleCount  = 64
 	usualHeaderBytes = 2 << 10
-	// listedMessageBytes is the memory of a message without its row.
-	listedMessageBytes = 512
+	// longReplyBytes is charged for each reply above Limit. It covers 512 bytes for each of defaultMaxScanLimit messages without their rows.
+	// A page would keep a smaller charge in its lease until it ends.
+	longReplyBytes = 8 << 20
+	// maxLongReplyCount bounds the replies above Limit that a connector builds at once. Each takes about 11 MB and several sessions.
+	maxLongReplyCount = 2
+	// minLongReplyFileMemory is just below the file memory of a node with the default memory_limit and peers. A search pins that value, so
+	// all nodes choose the same replies.
+	minLongReplyFileMemory = 80 << 20
 )
 
 // getSearchLimit returns the number of matches that the search aims at. It exceeds Limit only if the search itself reads no message.
 func (w *folderWalk) getSearchLimit() int {
 	readsHeaders := isNarrowedBy(w.Filter, isTimePredicate) || isNarrowedBy(w.Filter, isHeaderPredicate)
 	if !w.mayExceedLimit || !w.isDovecot || !w.readsBody || readsHeaders || w.acceptsOmissions || w.hasUnreadableMessage || w.getMeter() != nil {
+		return w.Limit
+	}
+	if w.fileMemory.Limit.LimitFileBytes(minLongReplyFileMemory, 1) < minLongReplyFileMemory {
 		return w.Limit
 	}
 	return w.scanLimit
@@ -60,6 +73,28 @@ func (w *folderWalk) chooseReplyLimit(segments []*segment) (int, error) {
 	if err := w.runSteps(steps...); err != nil || sampleCount == 0 {
 		return w.Limit, err
 	}
-	limit := min(max(maxScanBytes/(sampleBytes/sampleCount), w.Limit), matchCount)
-	return limit, w.memory.Reserve(listedMessageBytes * (limit - w.Limit))
+	return min(max(maxScanBytes/(sampleBytes/sampleCount), w.Limit), matchCount), nil
+}
+
+// buildLongReply calls buildPage once r has one of longReplySlots, which it keeps until FetchPage returns. The caller must hold no session.
+func (r *request) buildLongReply(ctx context.Context, buildPage func() (page, error)) (page, error) {
+	if !r.holdsLongReplySlot {
+		span := profile.FromContext(ctx).StartQueue()
+		err := source.AcquireLocally(ctx, r.longReplySlots, 1)
+		span.End()
+		if err != nil {
+			return page{}, err
+		}
+		r.holdsLongReplySlot = true
+		if err := r.memory.Reserve(longReplyBytes); err != nil {
+			return page{}, err
+		}
+	}
+	return buildPage()
+}
+
+func (r *request) releaseLongReplySlot() {
+	if r.holdsLongReplySlot {
+		r.longReplySlots.Release(1)
+	}
 }

@@ -5,9 +5,13 @@ package imap
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -101,17 +105,20 @@ func TestScanOfSmallMessagesHasLongerRepliesWithTheSameRows(t *testing.T) {
 		server.WriteMaildir(server.Username, folder, messages)
 	}
 	for _, test := range []struct {
-		folder, keys     string
-		expectedRowCount int
+		folder, keys                      string
+		fileMemoryBytes, expectedRowCount int
 	}{
-		{"small", "", messageCount},
-		{"small", "max_daily_download_bytes: 1GB", defaultMaxLimit},
-		{"small", "max_page_size: 300", 300},
-		{"large", "", defaultMaxLimit},
+		{"small", "", 0, messageCount},
+		{"small", "", source.ComputeMaxFileMemory(512<<20, true), messageCount},
+		{"small", "", source.ComputeMaxFileMemory(128<<20, false), defaultMaxLimit},
+		{"small", "max_daily_download_bytes: 1GB", 0, defaultMaxLimit},
+		{"small", "max_page_size: 300", 0, 300},
+		{"large", "", 0, defaultMaxLimit},
 	} {
 		connector := openConnector(t, server.FormatEntry(test.folder)+test.keys)
 		request, rowCount := conformance.NewRequest(t, connector, "zebra"), 0
 		request.Order, request.Limit = source.OrderSource, max(connector.Capabilities().MaxScanLimit, connector.Capabilities().MaxLimit)
+		request.MaxFileMemoryBytes = test.fileMemoryBytes
 		request.Cursor = cursorLayout{maxBytes: defaultMaxCursorBytes}.newUIDCursor(uidPosition{spacing: 1})
 		next, err := connector.FetchPage(t.Context(), request, func(row *source.Row) error {
 			rowCount++
@@ -123,4 +130,49 @@ func TestScanOfSmallMessagesHasLongerRepliesWithTheSameRows(t *testing.T) {
 		require.Equal(t, test.expectedRowCount, rowCount, "%+v", test)
 		require.Equal(t, rowCount < messageCount, next.Valid)
 	}
+}
+
+// longReplyAccount counts the requests that hold the memory of a reply above defaultMaxLimit.
+type longReplyAccount struct {
+	holderCount, maxHolderCount *atomic.Int32
+	isHolder                    atomic.Bool
+}
+
+func (a *longReplyAccount) Reserve(byteCount int) error {
+	if byteCount >= 1<<20 && !a.isHolder.Swap(true) {
+		count := a.holderCount.Add(1)
+		for known := a.maxHolderCount.Load(); count > known && !a.maxHolderCount.CompareAndSwap(known, count); {
+			known = a.maxHolderCount.Load()
+		}
+	}
+	return nil
+}
+
+func TestConcurrentScansHoldFewLongReplies(t *testing.T) {
+	t.Parallel()
+	const messageCount = 2 * defaultMaxLimit
+	server := testserver.StartDovecot(t)
+	server.WriteMaildir(server.Username, "small", slices.Repeat([]string{"Subject: mail\r\n\r\ntext\r\n"}, messageCount))
+	connector := openConnector(t, server.FormatEntry("small"))
+	var holderCount, maxHolderCount atomic.Int32
+	var scans sync.WaitGroup
+	for range 6 {
+		account := &longReplyAccount{holderCount: &holderCount, maxHolderCount: &maxHolderCount}
+		request, rowCount := conformance.NewRequest(t, connector, "zebra"), 0
+		request.Order, request.Limit, request.Memory = source.OrderSource, messageCount, account
+		request.Cursor = cursorLayout{maxBytes: defaultMaxCursorBytes}.newUIDCursor(uidPosition{spacing: 1})
+		scans.Go(func() {
+			_, err := connector.FetchPage(t.Context(), request, func(*source.Row) error {
+				if rowCount++; rowCount == messageCount && account.isHolder.Load() {
+					holderCount.Add(-1)
+				}
+				return nil
+			})
+			assert.Equal(t, messageCount, rowCount)
+			assert.NoError(t, err)
+		})
+	}
+	scans.Wait()
+	assert.Positive(t, maxHolderCount.Load())
+	assert.LessOrEqual(t, maxHolderCount.Load(), int32(2))
 }

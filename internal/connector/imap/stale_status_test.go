@@ -63,5 +63,9 @@ func TestMoveOutOfAStaleOpenFolderIsDetected(t *testing.T) {
 		}
 		remainder := conformance.ReadRows(t, idle, newResumeRequest(source.OrderSource, rows))
 		assert.Contains(t, listMember(t, remainder, "subject"), folders[0]+"0", "after %d folders", finishedCount)
+		assert.Subset(t, conformance.ListIDs(remainder), conformance.ListIDs(conformance.ReadRows(t, active, source.PageRequest{})))
+		for _, id := range conformance.ListIDs(rows) {
+			assert.NotContains(t, conformance.ListIDs(selectUnmarked(remainder)), id)
+		}
 	}
 }

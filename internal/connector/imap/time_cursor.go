@@ -103,6 +103,14 @@ func (w *timeWalk) hasSameDigestAmongCopies(found keyRange) bool {
 	return isExact || found.getWideDigest() == 0 && w.storedLocation.folderKey != refusalFolderKey
 }
 
+// hasSameDigest reports whether the server withholds what it did for the cursor.
+func (w *timeWalk) hasSameDigest(found keyRange) bool {
+	if found.isExhaustive {
+		return w.hasSameUndatedDigest(found)
+	}
+	return w.hasSameRefusals(found)
+}
+
 // hasSameUndatedDigest reports whether the server withholds the dates that it did for the cursor. found must be exhaustive.
 // A cursor of an earlier release has a wide digest of 0.
 func (w *timeWalk) hasSameUndatedDigest(found keyRange) bool {

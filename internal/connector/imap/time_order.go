@@ -162,7 +162,7 @@ func (r *request) listMessagesByTime(ctx context.Context) (page, error) {
 // finishPage is buildPage after the checks of the cursor's digest.
 func (w *timeWalk) finishPage(found keyRange, mailboxes []mailbox) (page, error) {
 	switch {
-	case found.isExhaustive && w.hasSameUndatedDigest(found), !found.isExhaustive && w.hasSameRefusals(found):
+	case w.hasSameDigest(found):
 		listed := w.buildPage(found, mailboxes)
 		return listed, w.buildRefusalRows(listed, found.refusals)
 	case w.needsInterruptionRow(found):

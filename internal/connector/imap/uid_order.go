@@ -39,6 +39,9 @@ func (r *request) listMessagesByUID(ctx context.Context) (result page, err error
 			startSearches(searches[index:])
 		}
 		found, err := search()
+		if err == nil && found.buildDeferred != nil {
+			found, err = r.buildLongReply(ctx, found.buildDeferred)
+		}
 		if r.isMailboxRefusal(ctx, err) {
 			found, err = r.appendRefusal(page{}, &refusal{owner: mailboxes[index]})
 		}

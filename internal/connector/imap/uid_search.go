@@ -34,6 +34,8 @@ type folderWalk struct {
 	guessDistance int64
 	// startNextMailbox receives what remains of guessDistance after this mailbox.
 	startNextMailbox func(guessDistance int64)
+	// solvedDifference is the last input that hasOnlyGrowth has accepted.
+	solvedDifference powerSums
 }
 
 // searchPlan lists the ranges of UIDs that a request searches.
@@ -94,7 +96,7 @@ func (w *folderWalk) listMessages() (page, error) {
 			// A message can move between the STATUS commands of two folders.
 			return page{}, staleError{plan.err}
 		}
-		return w.recoverWalk(plan.err)
+		return w.recoverWalk(plan.err, folders)
 	}
 	if err := w.runSteps(w.listSearchSteps(reuseGuesses(plan.segments, guess.segments))...); err != nil {
 		return page{}, err
@@ -112,12 +114,19 @@ func (w *folderWalk) listMessages() (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	result := w.buildPage(plan, prefetched, limit)
-	if refused := w.findRefusal(); refused != nil && plan.isAtEnd {
-		result, err = w.appendRefusal(result, refused)
+	refused := w.findRefusal()
+	buildPage := func() (result page, err error) { // It does not use the session.
+		result = w.buildPage(plan, prefetched, limit)
+		if refused != nil && plan.isAtEnd {
+			result, err = w.appendRefusal(result, refused)
+		}
+		result.truncate(limit)
+		return result, err
 	}
-	result.truncate(limit)
-	return result, err
+	if limit > w.Limit {
+		return page{buildDeferred: buildPage}, nil
+	}
+	return buildPage()
 }
 
 // runGuess sends the searches of guess and the first FETCH of their likely matches, and returns the current folders.
@@ -249,6 +258,9 @@ func (w *folderWalk) findNextOpenedFolder(position uidPosition, finished *folder
 		position.progress.markRemainder() // The folder may have got another UIDVALIDITY.
 	}
 	next, following, err := findNextFolder(position, finished, folders)
+	if following != nil {
+		w.markReplacedFolder(&next, folders, hash)
+	}
 	if !errors.Is(err, errMessagesMoved) || hash == 0 {
 		return next, following, err
 	}

@@ -55,7 +55,8 @@ func (k *KeysetIterator) PlanReads(demand Demand) []*Read {
 		}
 		maxLimit := capabilities.GetMaxLimit()
 		if k.contract.Order == source.OrderSource && k.missingCount == 0 {
-			maxLimit = max(maxLimit, capabilities.MaxScanLimit)
+			// A long reply at most doubles the rows read, so that a page on a slow link advances before its deadline.
+			maxLimit = max(maxLimit, int(min(int64(capabilities.MaxScanLimit), k.progress.RowCount)))
 		}
 		limit := min(k.missingCount+newCount, int64(maxLimit))
 		if capabilities.FixedPageSize || k.contract.HasTightQuota && k.contract.IsFiltered {

@@ -180,3 +180,23 @@ func TestBatchOfAKeysetScanHasTheSpacingOfItsKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, float64(getKey(63).Major-getKey(3).Major)/2, batch.Spacing)
 }
+
+func TestLongScanReplyAtMostDoublesTheRowsRead(t *testing.T) {
+	contract := newKeysetContract(10)
+	contract.Order, contract.Capabilities.MaxScanLimit = source.OrderSource, 40
+	opened, err := NewKeysetIterator(contract, Start{})
+	require.NoError(t, err)
+	var limits []int
+	for rowCount := 0; len(limits) < 5; {
+		limit, reply := opened.PlanReads(Demand{MinRowCount: 1000})[0].Limit, &Reply{}
+		for range limit {
+			rowCount++
+			reply.Rows = append(reply.Rows, ScannedRow{ID: strconv.Itoa(rowCount), Hash: uint64(rowCount), Cursor: strconv.Itoa(rowCount)})
+		}
+		reply.RetainedEnd, reply.NextCursor = limit, source.NewCursor(strconv.Itoa(rowCount))
+		_, err = opened.AcceptReply(reply)
+		require.NoError(t, err)
+		limits = append(limits, limit)
+	}
+	require.Equal(t, []int{10, 10, 20, 40, 40}, limits)
+}

@@ -5,7 +5,7 @@
   because naming it would have changed the digest and so refused the bookmark.
 - **Cause:** The cursor holds a digest of what is withheld, and any difference was a refusal. A time order cannot go back for the messages that it has passed.
 - **Fix:** The reply is one withheld row without a time, whose cursor has the new digest, as for Graph's mailboxes. The page is still refused if the cursor has no digest and the server is at fault,
-  because that walk is complete so far and continues exactly after the fault.
-- **Cost:** A walk that already has a withheld row no longer waits for the end of a further refusal. The row takes a request of its own. At a position among the copies of a message, those come again with `may_repeat`.
+  because that walk is complete so far and continues exactly after the fault. So it is after [a further refusal](further-refusal-during-a-time-order.md).
+- **Cost:** The row takes a request of its own. At a position among the copies of a message, those come again with `may_repeat`.
   A source of one folder has no refused folders, and is still refused when other dates are withheld.
 - **Tests:** `TestTimeOrderThatHasMetARefusalContinuesAfterItChanges`, `TestCompleteTimeOrderWaitsForTheEndOfARefusal`, `TestStoredTimeOrderNamesAFolderThatGmailHides`.

@@ -40,6 +40,6 @@ These figures are from `BenchmarkMailScan/plain` with 76,000 messages and 4 gate
 - **Keeping the folder open between the batches of a scan** was not built. A rotation between two batches would reset the index again.
 - **A larger `MaxLimit`** was not adopted. Stored gateway entries hold it as `max_limit`, the merge plans with it for every server, and a reply of large messages would take up to eight times as long.
 - **`MaxScanLimit`** was built instead. Only the keyset iterator reads it, for rows that an interleave has already demanded, so no entry, token or plan changes. The connector uses it on Dovecot without a
-  [download budget](../../decisions/imap-download-budget.md), if the structures of 64 messages promise at most 96 MiB. Every pipeline still closes its folders. It costs a round trip and 6 MB for each such reply
-  (`TestScanOfSmallMessagesHasLongerRepliesWithTheSameRows`). Time orders, and scans with a term on a date or a header, keep replies of 4,096.
+  [download budget](../../decisions/imap-download-budget.md), if the structures of 64 messages promise at most 96 MiB. Every pipeline still closes its folders. It costs a round trip and 8 MiB for each such reply
+  (`TestScanOfSmallMessagesHasLongerRepliesWithTheSameRows`). Time orders, and scans with a term on a date or a header, keep replies of 4,096. [Later bounds](long-scan-replies.md) gave up a part of the gain.
 - **The server's setting** is not recommended in the manual, because Dovecot then assumes that no other program changes the Maildir.

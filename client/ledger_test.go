@@ -193,7 +193,7 @@ func TestPassAddsAnotherRecordOnlyAfterTheIDsAreRedefined(t *testing.T) {
 	handler, known := apitest.NewHandler(1), client.NewLedger(zebraRequest)
 	server := newClient(t, summarizeSources(handler), client.Options{})
 	var addedCounts []int
-	for index, remark := range []string{"", " (ids 0a1b2c3d)", " (ids 0a1b2c3d)", " (ids 1a1b2c3d)"} {
+	for index, remark := range []string{"", "#ids:0a1b2c3d", "#ids:0a1b2c3d", "#ids:1a1b2c3d"} {
 		handler.SourceList[1].Scope = "the table a" + remark
 		handler.Rows[0].Fields = fmt.Appendf(nil, `{"subject":"version %d"}`, index)
 		ids, _, err := collectPass(t, server, known)

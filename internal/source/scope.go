@@ -15,9 +15,10 @@ type ScopeDescriber interface {
 	DescribeScope() string
 }
 
-// FormatIDRemark returns the end of the scope of a source in which settings decide which record an id names. ledger.SplitIDHash reads it.
+// FormatIDRemark returns the text that follows the host in the scope of a source in which settings decide which record an id names.
+// ledger.SplitIDHash reads it. It has no space, so an export of version 0.7.0 takes it for a part of the address, which it does not compare.
 func FormatIDRemark(settings ...string) string {
-	return fmt.Sprintf(" (ids %.4x)", sha256.Sum256(fmt.Appendf(nil, "%q", settings)))
+	return fmt.Sprintf("#ids:%.4x", sha256.Sum256(fmt.Appendf(nil, "%q", settings)))
 }
 
 // ScopeFetcher is implemented by a connector whose scope is configured in another process.

@@ -327,7 +327,7 @@ func TestCatchUpAddsAnotherRecordOnlyAfterTheIDsAreRedefined(t *testing.T) {
 	f.setSourceState("the table a", api.StatusExhausted)
 	f.runExport()
 	f.CatchUp = true
-	for index, scope := range []string{"the table a (ids 0a1b2c3d)", "the table a (ids 0a1b2c3d)", "the table a (ids 1a1b2c3d)"} {
+	for index, scope := range []string{"the table a#ids:0a1b2c3d", "the table a#ids:0a1b2c3d", "the table a#ids:1a1b2c3d"} {
 		f.setSourceState(scope, api.StatusExhausted)
 		f.handler.Rows[0].Fields = fmt.Appendf(nil, `{"subject":"version %d"}`, index)
 		f.runExport()

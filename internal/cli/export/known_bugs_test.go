@@ -24,7 +24,7 @@ func TestFirstCatchUpOfAnEarlierExportNoticesThatItsIDsWereRedefined(t *testing.
 		f := newFixture(t, "rows.jsonl", 1)
 		f.setSourceState("the table a", api.StatusExhausted)
 		f.runExport()
-		f.setSourceState("the table a (ids 1a1b2c3d)", api.StatusExhausted)
+		f.setSourceState("the table a#ids:1a1b2c3d", api.StatusExhausted)
 		f.CatchUp, f.handler.Rows[0].Fields = true, []byte(`{"subject":"another record"}`)
 		assert.EqualValues(t, 2, f.runExport().RowCount, "the pass took the other record for an edit")
 	})

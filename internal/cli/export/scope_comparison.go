@@ -35,10 +35,7 @@ func hasDifferentScopes(scopes []string) bool {
 	return false
 }
 
-func getScopeID(scope string) string {
-	description, _ := ledger.SplitIDHash(scope)
-	return scopeIDPattern.FindString(description)
-}
+func getScopeID(scope string) string { return scopeIDPattern.FindString(scope) }
 
 // lacksOnlyMailboxHash reports whether earlier, as version 0.4.0 states it, is the text of present without the hash of its mailboxes.
 func lacksOnlyMailboxHash(earlier, present string) bool {

@@ -84,10 +84,10 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	c.scope = fmt.Sprintf("the table %s of the database %s on %s", c.options.Table,
 		cmp.Or(connectionConfig.Database, connectionConfig.User), connectionConfig.Host)
 	c.datasetName = fmt.Sprintf("%q %q", cmp.Or(connectionConfig.Database, connectionConfig.User), getSearchPath(connectionConfig.RuntimeParams))
+	c.scope += source.FormatIDRemark(c.datasetName, c.options.IDColumn)
 	if c.options.RowSecurity {
 		c.scope += ", without the rows that row-level security hides"
 	}
-	c.scope += source.FormatIDRemark(c.datasetName, c.options.IDColumn)
 	connectionConfig.MaxProtocolMessageBodyLen = settings.MaxRowBytes + messageOverheadBytes
 	connectionConfig.RuntimeParams["client_encoding"] = "UTF8"
 	connectionConfig.RuntimeParams["application_name"] = cmp.Or(connectionConfig.RuntimeParams["application_name"], "fedsearch")

@@ -44,3 +44,17 @@ func TestScopeChangesWithEachSettingThatDefinesTheIDs(t *testing.T) {
 		assert.NotEqual(t, describeScope(t, fmt.Sprintf(entry, "id")), describeScope(t, fmt.Sprintf(entry, "number")))
 	}
 }
+
+// Version 0.7.0 compares two scopes by the id at their end, or else without the address. Its catch-up appends each edited row if they differ.
+func TestIDHashIsInThePartOfAScopeThatVersion070DoesNotCompare(t *testing.T) {
+	const address = `on 127\.0\.0\.1(:1)?#ids:[0-9a-f]{8}`
+	for entry, expectedEnd := range map[string]string{
+		"type: postgres, dsn: 'postgres://u@127.0.0.1:1/d', table: t, id_column: id":                                 "$",
+		"type: postgres, dsn: 'postgres://u@127.0.0.1:1/d', table: t, id_column: id, row_security: true":             ", without the rows [a-z -]+$",
+		"type: mysql, dsn: 'mysql://u@127.0.0.1:1/d', table: t, id_column: id":                                       "$",
+		"type: opensearch, url: 'http://127.0.0.1:1', index: i, id_field: id":                                        "$",
+		"type: rest, url: 'http://127.0.0.1:1', request: {path: /a, query: {o: '{offset}'}}, paging: {type: offset}": ` \(scope [0-9a-f]{8}\)$`,
+	} {
+		assert.Regexp(t, address+expectedEnd, describeScope(t, "{name: a, fields: {title: {type: text}}, "+entry+"}"))
+	}
+}

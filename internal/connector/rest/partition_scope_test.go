@@ -18,7 +18,7 @@ func describeMailboxScope(t *testing.T, mailboxes, extraKeys string) string {
 func TestScopeIdentifiesTheListedPartitions(t *testing.T) {
 	const description = "description: the mail of the custodians"
 	scope := describeMailboxScope(t, "dana,erin", description)
-	assert.Regexp(t, `^the mail of the custodians \(list [0-9a-f]{8}\) on records.example \(scope [0-9a-f]{8}\) \(ids [0-9a-f]{8}\)$`, scope)
+	assert.Regexp(t, `^the mail of the custodians \(list [0-9a-f]{8}\) on records.example#ids:[0-9a-f]{8} \(scope [0-9a-f]{8}\)$`, scope)
 	assert.Equal(t, scope, describeMailboxScope(t, "Erin, dana,erin", description))
 	for _, mailboxes := range []string{"dana,", "dana,bob", "dana,erin,bob"} {
 		assert.NotEqual(t, scope, describeMailboxScope(t, mailboxes, description), mailboxes)

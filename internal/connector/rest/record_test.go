@@ -89,7 +89,7 @@ func TestDescribeScope(t *testing.T) {
 		keysetPaging + titleEntry: "the rows of the API on records.example",
 	} {
 		scope := openConnector(t, "https://records.example", entry).(source.ScopeDescriber).DescribeScope()
-		assert.Regexp(t, "^"+expected+`(; not searched: .*)? \(scope [0-9a-f]{8}\) \(ids [0-9a-f]{8}\)$`, scope)
+		assert.Regexp(t, "^"+expected+`#ids:[0-9a-f]{8}(; not searched: .*)? \(scope [0-9a-f]{8}\)$`, scope)
 	}
 }
 

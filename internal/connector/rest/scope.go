@@ -65,11 +65,12 @@ func (c *connector) formatScope(description string, variables map[string]string)
 		}
 	}
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", pinning.RemoveAccountHash(c.addressID), c.Request.Path, selection, c.Request.Query["type"]))
-	text := strings.TrimSuffix(description+" on "+c.baseURL.Host+"; "+c.describeUnservedPartitions(), "; ")
+	address := c.baseURL.Host + source.FormatIDRemark(c.Response.ID, c.addressID)
+	text := strings.TrimSuffix(description+" on "+address+"; "+c.describeUnservedPartitions(), "; ")
 	if c.NotSearched != "" {
 		text += "; not searched: " + c.NotSearched
 	}
-	return fmt.Sprintf("%s (scope %.4x)", text, id) + source.FormatIDRemark(c.Response.ID, c.addressID)
+	return fmt.Sprintf("%s (scope %.4x)", text, id)
 }
 
 // GetScopeID returns the value of scope_id under which the positions of this entry stay valid.

@@ -20,7 +20,7 @@ func describePathScope(t *testing.T, variableName, text string) string {
 func TestScopeOmitsASecretWithoutTheNameOfACredential(t *testing.T) {
 	for _, name := range []string{"token", "api_key", "webhook_secret", "password", "webhook", "project", "project_key", "folder_token"} {
 		scope := describePathScope(t, name, "zebra")
-		assert.Regexp(t, `^the rows of the API on records.example \(scope [0-9a-f]{8}\) \(ids [0-9a-f]{8}\)$`, scope)
+		assert.Regexp(t, `^the rows of the API on records.example#ids:[0-9a-f]{8} \(scope [0-9a-f]{8}\)$`, scope)
 		assert.NotEqual(t, scope, describePathScope(t, name, "heron"))
 	}
 }
@@ -29,7 +29,7 @@ func TestDescriptionOmitsACredential(t *testing.T) {
 	entry := "request: {path: '/{token}/{project}', query: {offset: '{offset}'}}\nvariables: {token: zebra, project: legal}\n" +
 		"description: the cases of {project} for {token}\npaging: {type: offset}\nfields: {subject: {type: text}}\n"
 	scope := openConnector(t, "https://records.example/hook/heron?key=otter", entry).(source.ScopeDescriber).DescribeScope()
-	assert.Regexp(t, `^the cases of legal for \{token:676c\} on records.example \(scope [0-9a-f]{8}\) \(ids [0-9a-f]{8}\)$`, scope)
+	assert.Regexp(t, `^the cases of legal for \{token:676c\} on records.example#ids:[0-9a-f]{8} \(scope [0-9a-f]{8}\)$`, scope)
 }
 
 func TestScopeIDFollowsTheRowsAndNotTheText(t *testing.T) {

@@ -4,7 +4,7 @@ Found by an independent test of exports. The pass added nothing and was complete
 
 Cause: a pass has no token that pins these settings, and the scope lacked them.
 
-Fix: the scope ends with their hash. Two scopes differ by it only if both have one, so the stored scopes of 0.7.0 stay equal. The command, the Go client and the web page then compare rows by their fields.
+Fix: the scope has their hash. Two scopes differ by it only if both have one, so the stored scopes of 0.7.0 stay equal. The command, the Go client and the web page then compare rows by their fields.
 Keeping a token in the manifest was rejected: a manifest is handed on, a key can be removed, and a token does not show a change behind a gateway before a read.
 
 Cost: the text of these scopes has changed.

@@ -173,7 +173,7 @@ test("an export keeps and marks a row that repeats an id with other fields", () 
 
 test("a source is rescoped once its ids are redefined, and not when its scope gains their hash", () => {
   const { ledger } = new RepeatFilter();
-  const results = ["", " (ids 0a1b2c3d)", " (ids 0a1b2c3d)", " (ids 1a1b2c3d)"].map((remark) => {
+  const results = ["", "#ids:0a1b2c3d", "#ids:0a1b2c3d", "#ids:1a1b2c3d"].map((remark) => {
     ledger.recordScopes([{ name: "cases", scope: `the table a on b${remark}` }]);
     return ledger.isRescoped("cases");
   });

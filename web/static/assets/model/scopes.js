@@ -16,7 +16,7 @@ const SCOPE_REMARK_PATTERN =
   /( listed mailboxes) <[^<>]*>|; time is when an object was last uploaded.*$|; not searched: .*$/g;
 
 /** Matches the hash of the settings that define the ids of a source. A scope of version 0.7.0 has none. */
-const ID_REMARK_PATTERN = / \(ids ([0-9a-f]{8})\)$/;
+const ID_REMARK_PATTERN = /#ids:([0-9a-f]{8})/;
 
 /** @param {string} scope */
 export function getIdHash(scope) {

@@ -4,6 +4,7 @@
 usage: download.py QUERY OUTPUT
 """
 
+import collections
 import http.client
 import json
 import os
@@ -70,18 +71,24 @@ def save_checkpoint(path, checkpoint):
     os.replace(path + ".new", path)
 
 
-def read_later_lines(output, byte_count):
-    """Returns the lines after byte_count, and removes a line that an interruption has cut. The source may no longer have their rows."""
-    lines = set()
+def get_row_key(row):
+    """An edit keeps the key. The served version of a withheld row has another."""
+    fields = row["fields"]
+    return row["source"], row["id"], str(fields.get("uid_validity")), "unsearched_fields" in fields
+
+
+def count_later_rows(output, byte_count):
+    """Counts the rows after byte_count by key, and removes a line that an interruption has cut. The source may no longer have them."""
+    counts = collections.Counter()
     with open(output.name, "rb") as file:
         file.seek(byte_count)
         for line in file:
             if not line.endswith(b"\n") or b"\0" in line:  # A power loss can leave a block of zeros.
                 break
-            lines.add(line)
+            counts[get_row_key(json.loads(line))] += 1
             byte_count += len(line)
     output.truncate(byte_count)
-    return lines
+    return counts
 
 
 def download(query, output):
@@ -96,18 +103,20 @@ def download(query, output):
     if checkpoint["query"] != query or byte_count < checkpoint["byte_count"]:
         sys.exit(f"{checkpoint_path} belongs to another query or file")
     save_checkpoint(checkpoint_path, checkpoint)
-    later_lines = read_later_lines(output, checkpoint["byte_count"])  # These rows come again.
+    later_counts = count_later_rows(output, checkpoint["byte_count"])  # These rows come again.
     while True:
         page = fetch_page(checkpoint["request"])
-        lines = [encode_value(row).encode() + b"\n" for row in page["rows"]]
-        output.writelines(line for line in lines if line not in later_lines)
-        later_lines.difference_update(lines)
+        for row in page["rows"]:
+            if later_counts[get_row_key(row)] > 0:
+                later_counts[get_row_key(row)] -= 1
+            else:
+                output.write(encode_value(row).encode() + b"\n")
         output.flush()
         os.fsync(output.fileno())
         if "next_page_token" not in page:  # A page may be short or empty before the end.
             break
         checkpoint["request"] = {"page_token": page["next_page_token"]}
-        if not later_lines:  # Otherwise the next run must know those lines too.
+        if not any(later_counts.values()):  # Otherwise the next run must know those rows too.
             checkpoint["byte_count"] = os.path.getsize(output.name)
         save_checkpoint(checkpoint_path, checkpoint)
     os.remove(checkpoint_path)

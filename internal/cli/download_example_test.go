@@ -55,6 +55,7 @@ func TestDownloadExampleKeepsTheRowsAfterAnOldCheckpoint(t *testing.T) {
 	}
 	expected := runExample()
 	handler.Rows = handler.Rows[1:]
+	handler.Rows[0].Fields = []byte(`{"subject":"edited"}`)
 	checkpoint := fmt.Appendf(nil, `{"query": %[1]q, "request": {"query": %[1]q}, "byte_count": 0}`, apitest.Query)
 	for _, content := range [][]byte{expected, expected[:len(expected)-1], expected[:len(expected)-5]} {
 		require.NoError(t, os.WriteFile(path, content, 0o600))

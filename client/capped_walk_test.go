@@ -13,19 +13,24 @@ import (
 	"github.com/fedsearch/fedsearch/internal/testutil/apitest"
 )
 
-// The source hides its last row from ranges, and its cursors reach one row from either end.
+// The source hides its last rows from ranges, and its cursors reach few rows from either end. A probe would end before the last one.
 func TestSecondWalkThatEndsAtAResultCapIsRepeatedInTheOppositeOrder(t *testing.T) {
 	capped := newSourceProblem(api.SourceInvalidResponse)
 	capped.Sources[0].IsResultCap = true
 	for _, lastLine := range []api.ExportLine{{End: true}, {Error: capped}} {
-		handler := apitest.NewHandler(3)
+		handler := apitest.NewHandler(4)
+		handler.Rows[2].Fields = []byte(`{"time":"2024-03-01T08:00:00Z"}`)
 		summary := &api.ExportSummary{Sources: []api.ExportedSource{{SourceExplanation: api.SourceExplanation{Source: "mail", Searched: true}}}}
 		summary.Sources[0].ReadsByRanges = true
-		replyWithRow := func(index int) http.HandlerFunc {
-			return apitest.Reply(api.ExportLine{Row: &handler.Rows[index]}, api.ExportLine{PageToken: "a"}, lastLine)
+		replyWithRows := func(indexes ...int) http.HandlerFunc {
+			var lines []any
+			for _, index := range indexes {
+				lines = append(lines, api.ExportLine{Row: &handler.Rows[index]}, api.ExportLine{PageToken: handler.Rows[index].ID})
+			}
+			return apitest.Reply(append(lines, lastLine)...)
 		}
 		handler.Intercept(apitest.Reply(api.ExportLine{Row: &handler.Rows[0]}, api.ExportLine{Row: &handler.Rows[1]}, api.ExportLine{End: true, Summary: summary}),
-			replyWithRow(0), replyWithRow(2))
+			replyWithRows(0), replyWithRows(2, 3))
 		server := newClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/v1/sources" {
 				apitest.Reply(api.SourceList{Sources: []api.SourceInfo{{Name: "mail", Sortable: true}}})(writer, request)
@@ -38,7 +43,7 @@ func TestSecondWalkThatEndsAtAResultCapIsRepeatedInTheOppositeOrder(t *testing.T
 			require.NoError(t, err)
 			result = batch.Result
 		}
-		assert.EqualValues(t, 3, result.AddedRowCount)
+		assert.EqualValues(t, 4, result.AddedRowCount)
 		assert.Empty(t, result.UncheckedSources)
 		requests := handler.ListRequests()
 		assert.Equal(t, api.OrderNewest, requests[len(requests)-1].Order)

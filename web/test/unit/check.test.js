@@ -152,6 +152,26 @@ test("a source whose second walk is short or capped is read again newest first",
   );
 });
 
+test("only a source whose second walk is short or capped is read past its newest row with a time", async () => {
+  const fields = { time: "2024-03-01T08:00:00Z" };
+  const rows = ["a", "b", "c"].map((source) => ({ source, id: "0", fields }));
+  const unavailable_sources = [{ source: "a", code: "invalid_response", detail: "", result_cap: true }];
+  /** @type {[Partial<Api.Page>, number][]} */
+  const scenarios = [
+    [{ rows: rows.slice(1) }, 1],
+    [{ rows, stop_reason: "unavailable", unavailable_sources }, 1],
+    [{ rows }, 0],
+  ];
+  for (const [oldestPage, expectedCount] of scenarios) {
+    const { session } = await startCheck(({ order, page_token }) => {
+      if (page_token) return { rows: [HIDDEN_ROW] };
+      if (order === "newest") return { rows, stop_reason: "page_full", next_page_token: "1" };
+      return order ? oldestPage : { rows };
+    }, rows);
+    assert.equal(session.countFoundRows(), expectedCount);
+  }
+});
+
 test("a silent result cap after the last match with a time hides no row, and is probed only up to that match", async () => {
   const rows = ["a", "b", "c"].map((source) => ({ source, id: "0", fields: { time: "2024-03-01T08:00:00Z" } }));
   /** @type {unknown[]} */

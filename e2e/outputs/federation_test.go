@@ -160,7 +160,7 @@ func (f *federation) addTrackerRoutes(routes *http.ServeMux) {
 	}
 	routes.HandleFunc("/projects/{project}/tickets", f.serveTickets)
 	routes.HandleFunc("/projects/{project}/tickets/{number}/comments", func(writer http.ResponseWriter, request *http.Request) {
-		_ = json.NewEncoder(writer).Encode([]map[string]string{{"body": getCorpusText(getNumber(request) + 2)}})
+		_ = json.NewEncoder(writer).Encode([]map[string]any{{"id": getNumber(request), "body": getCorpusText(getNumber(request) + 2)}})
 	})
 	routes.HandleFunc("/projects/{project}/tickets/{number}/files", func(writer http.ResponseWriter, request *http.Request) {
 		files := []map[string]any{}

@@ -128,6 +128,7 @@ func (f *exportFlags) runExport(command *cobra.Command, arguments []string) erro
 		progress.SetDescription("Catching up")
 		progress.Update(rowCount)
 	}
+	options.OnPassDiscard = func() { isCatchUp = false }
 	options.OnPassRestart = func(directory string, cause error) {
 		progress.Clear()
 		command.PrintErrf("Warning: %s\nThe catch-up starts again. Its earlier files are in %s.\n", terminal.FormatError(cause, ""), terminal.Sanitize(directory))

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/ledger"
@@ -101,7 +102,10 @@ func (e *exporter) runCatchUp(ctx context.Context, base *Manifest) (manifest *Ma
 			return nil, err
 		}
 	}
-	if len(base.CatchUps) < pass.Number {
+	// The manifest of a selection may have been signed, and a rerun may only be meant to verify it.
+	isDiscarded := e.Selection != nil && len(base.CatchUps) < pass.Number && pass.Appended.Content == base.Content &&
+		slices.Equal(pass.Appended.MissingRows, base.MissingRows) && pass.Appended.GetLastCatchUp().Changes == nil
+	if len(base.CatchUps) < pass.Number && !isDiscarded {
 		if manifest, err = e.publishPass(ctx); err != nil {
 			return nil, err
 		}
@@ -109,7 +113,13 @@ func (e *exporter) runCatchUp(ctx context.Context, base *Manifest) (manifest *Ma
 	if err := removeIfPresent(e.OutputPath + spoolSuffix); err != nil {
 		return nil, err
 	}
-	return manifest, os.Remove(GetCheckpointPath(e.OutputPath))
+	if err := os.Remove(GetCheckpointPath(e.OutputPath)); err != nil || !isDiscarded {
+		return manifest, err
+	}
+	if e.OnPassDiscard != nil {
+		e.OnPassDiscard()
+	}
+	return base, e.amendFinishedExport(ctx, base)
 }
 
 func (e *exporter) startPass(base *Manifest) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -38,7 +39,12 @@ func (e *exporter) setPassAside(search Search) (directory string, _ error) {
 	if err := e.moveTail(manifest.ByteCount, filepath.Join(directory, filepath.Base(e.OutputPath)+tailSuffix)); err != nil {
 		return "", err
 	}
-	for _, path := range []string{e.getPendingManifestPath(), e.getChangesPath(len(manifest.CatchUps) + 1), e.OutputPath + spoolSuffix, GetCheckpointPath(e.OutputPath)} {
+	paths, err := e.listLaterOriginals(manifest.RowCount)
+	if err != nil {
+		return "", err
+	}
+	paths = append(paths, e.getPendingManifestPath(), e.getChangesPath(len(manifest.CatchUps)+1), e.OutputPath+spoolSuffix, GetCheckpointPath(e.OutputPath))
+	for _, path := range paths {
 		if !fileExists(path) {
 			continue
 		}
@@ -50,6 +56,30 @@ func (e *exporter) setPassAside(search Search) (directory string, _ error) {
 		}
 	}
 	return directory, nil
+}
+
+// listLaterOriginals returns the paths of the downloads for row numbers above rowCount, which the next pass gives to other rows.
+func (e *exporter) listLaterOriginals(rowCount int64) (paths []string, _ error) {
+	entries, err := os.ReadDir(e.OutputPath + originalsSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			continue
+		}
+		directory := filepath.Join(e.OutputPath+originalsSuffix, entry.Name())
+		receiptByRowNumber, err := readReceipts(directory)
+		if err != nil {
+			return nil, err
+		}
+		for rowNumber, saved := range receiptByRowNumber {
+			if rowNumber > rowCount && saved.Name != "" {
+				paths = append(paths, filepath.Join(directory, filepath.Base(saved.Name)))
+			}
+		}
+	}
+	return paths, nil
 }
 
 // readCommittedManifest first publishes the pending manifest, if the item list is already the one that it describes.

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"os"
 	"path/filepath"
@@ -44,6 +45,11 @@ var damagedPassByName = map[string]func(f *fixture){
 	"cut checkpoint after the append": func(f *fixture) {
 		f.interruptAfterAppend()
 		require.NoError(f, os.Truncate(GetCheckpointPath(f.OutputPath), 100))
+	},
+	"cut checkpoint whose spool an interrupted run has set aside": func(f *fixture) {
+		f.interruptExport()
+		require.NoError(f, os.Truncate(GetCheckpointPath(f.OutputPath), 100))
+		require.NoError(f, os.Remove(f.OutputPath+spoolSuffix))
 	},
 	"checkpoint of another export": func(f *fixture) {
 		other := newFixture(f.T, "rows.jsonl", 5)
@@ -88,6 +94,10 @@ func TestRefusedPassChangesNoFileWithoutCatchUpOrInAChangedOutput(t *testing.T) 
 			expected := f.readFiles()
 			f.CatchUp = false
 			f.requireFailure(ErrPassRefused.Error())
+			f.requireFailure(cmp.Or(map[string]string{
+				"changed spool": spoolSuffix + `" has changed`, "missing spool": spoolSuffix + `" is missing`,
+				"checkpoint of another export": `checkpoint" belongs to another export`,
+			}[name], `checkpoint" is damaged`))
 			assert.Equal(t, expected, f.readFiles())
 
 			f.editFile(f.OutputPath, "Invoice", "Receipt")
@@ -111,4 +121,23 @@ func TestRefusedPassThatHasCommittedIsPublished(t *testing.T) {
 	f.restoreFiles(state)
 	assert.Equal(t, [][3]int64{{2, 1, 1}, {0, 1, 1}}, listPassCounts(f.runExport()))
 	assert.True(t, slices.Equal(state[f.OutputPath], f.readFiles()[f.OutputPath]))
+}
+
+// The new pass gives the row numbers of the refused one to other rows.
+func TestRefusedPassLeavesNoOriginalAmongThoseOfTheExport(t *testing.T) {
+	f := newChangedExport(t, "rows.jsonl", requestEveryFile)
+	f.interruptAfterAppend()
+	const name, content = "000000009-deleted.eml", "the only copy"
+	directory := filepath.Join(f.OutputPath+originalsSuffix, formatRowNumber(1))
+	f.writeFile(filepath.Join(directory, name), []byte(content))
+	require.NoError(t, appendReceipt(directory, receipt{RowNumber: 9, File: File{Name: "rows.jsonl.originals/000000001/" + name}}))
+	require.NoError(t, os.Truncate(GetCheckpointPath(f.OutputPath), 100))
+	var abandonedDirectory string
+	f.OnPassRestart = func(directory string, _ error) { abandonedDirectory = directory }
+	manifest := f.runExport()
+	assert.True(t, manifest.Complete)
+	paths, err := filepath.Glob(filepath.Join(f.OutputPath+originalsSuffix, "*", "*"))
+	require.NoError(t, err)
+	assert.Len(t, paths, int(manifest.Originals.FileCount))
+	assert.Equal(t, content, string(f.readFiles()[filepath.Join(abandonedDirectory, name)]))
 }

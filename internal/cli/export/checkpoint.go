@@ -108,11 +108,11 @@ func (e *exporter) saveCheckpoint() error {
 	return e.writeJSONFile(GetCheckpointPath(e.OutputPath), &e.state)
 }
 
-// readCheckpoint returns nil if there is none. A malformed one beside a spool is that of a pass.
+// readCheckpoint returns nil if there is none. A malformed one beside a manifest is taken for that of a pass, which may have no spool.
 func (e *exporter) readCheckpoint(isOutputCreated bool) (*checkpoint, error) {
 	path := GetCheckpointPath(e.OutputPath)
 	saved, err := readJSONFile[checkpoint](path, checkpointVersion, checkpointVersion3, checkpointVersion2, checkpointVersion1)
-	if errors.Is(err, errMalformedFile) && !isOutputCreated && fileExists(e.OutputPath+spoolSuffix) {
+	if errors.Is(err, errMalformedFile) && !isOutputCreated && fileExists(GetManifestPath(e.OutputPath)) {
 		return nil, refusePass(path, "is damaged")
 	}
 	return saved, err

@@ -62,6 +62,8 @@ type Options struct {
 	OnPassProgress func(rowCount int64)
 	// OnPassRestart, if set, receives the directory into which a catch-up has moved the files of a pass that cannot continue, and the cause.
 	OnPassRestart func(directory string, cause error)
+	// OnPassDiscard, if set, is called if the pass of a Selection has repaired nothing, so that the manifest does not list it.
+	OnPassDiscard func()
 	// OnRepeat, if set, receives the first row of each source that the walk has repeated without a mark. The row is dropped.
 	OnRepeat func(row api.RecordReference)
 	// OnOriginalsProgress, if set, receives the number of rows whose originals have been dealt with, and of all rows.
@@ -329,36 +331,63 @@ func (e *exporter) copyRows(ctx context.Context) error {
 	if err := e.prepareLedger(ctx, request.RestartSources); err != nil {
 		return err
 	}
-	for batch, err := range e.server.Export(ctx, request) {
-		if err != nil {
+	for {
+		batch, earlierIDsByRow, err := e.copyStream(ctx, &request)
+		if batch == nil {
 			return err
+		}
+		markMovedMail(ctx, e.server, earlierIDsByRow)
+		if err := e.storeBatch(ctx, batch, &request, earlierIDsByRow); err != nil || batch.NextPageToken == "" {
+			return err
+		}
+		request = e.buildRequest()
+		request.RestartSources = nil
+	}
+}
+
+// copyStream copies the stream of request. That stream may be the last request that user_limits allows, so it closes it if a lookup of
+// markMovedMail is refused, and returns the batch that it has not stored, with its result of recordCopies.
+func (e *exporter) copyStream(ctx context.Context, request *api.SearchRequest) (*client.Batch, map[*api.Row][]string, error) {
+	lookupServer := e.server.WithRetryFilter(func(err error) bool { return !isOverloaded(err) })
+	for batch, err := range e.server.Export(ctx, *request) {
+		if err != nil {
+			return nil, nil, err
 		}
 		if batch.NextPageToken == "" && (batch.Summary == nil || batch.Summary.Sources == nil) {
-			return errors.New("the end of the export stream names no sources; check that the server runs this release")
+			return nil, nil, errors.New("the end of the export stream names no sources; check that the server runs this release")
 		}
 		if err := e.startWriting(); err != nil {
-			return err
+			return nil, nil, err
 		}
-		if err := e.markMovedMail(ctx, batch.Rows); err != nil {
-			return err
+		earlierIDsByRow := e.recordCopies(batch.Rows)
+		if markMovedMail(ctx, lookupServer, earlierIDsByRow) {
+			return batch, earlierIDsByRow, nil
 		}
-		if err := e.writeRows(batch); err != nil {
-			return err
-		}
-		e.recordPosition(batch)
-		for _, name := range request.RestartSources {
-			delete(e.state.IsDropped, name)
-			e.recordRestart(name)
-		}
-		e.state.RestartedSources = uniteNames(e.state.RestartedSources, request.RestartSources)
-		e.state.LostSources = slices.DeleteFunc(e.state.LostSources, func(name string) bool { return slices.Contains(request.RestartSources, name) })
-		request.RestartSources = nil // The scopes of all batches follow the restart.
-		e.recordScopes(batch.ScopeBySource)
-		if err := e.recordProgress(); err != nil {
-			return err
+		if err := e.storeBatch(ctx, batch, request, earlierIDsByRow); err != nil {
+			return nil, nil, err
 		}
 	}
-	return nil
+	return nil, nil, nil
+}
+
+// storeBatch writes the next batch of request, and clears its RestartSources.
+func (e *exporter) storeBatch(ctx context.Context, batch *client.Batch, request *api.SearchRequest, earlierIDsByRow map[*api.Row][]string) error {
+	if len(earlierIDsByRow) > 0 && ctx.Err() != nil { // A cancelled lookup has marked these rows.
+		return ctx.Err()
+	}
+	if err := e.writeRows(batch); err != nil {
+		return err
+	}
+	e.recordPosition(batch)
+	for _, name := range request.RestartSources {
+		delete(e.state.IsDropped, name)
+		e.recordRestart(name)
+	}
+	e.state.RestartedSources = uniteNames(e.state.RestartedSources, request.RestartSources)
+	e.state.LostSources = slices.DeleteFunc(e.state.LostSources, func(name string) bool { return slices.Contains(request.RestartSources, name) })
+	request.RestartSources = nil // The scopes of all batches follow the restart.
+	e.recordScopes(batch.ScopeBySource)
+	return e.recordProgress()
 }
 
 // startWriting writes the first checkpoint, since the sink may hold bytes only while a checkpoint claims it.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/client"
 	"github.com/fedsearch/fedsearch/internal/ledger"
 )
 
@@ -43,47 +44,55 @@ func (e *exporter) recordMail(sourceName, id string, identity ledger.Identity) (
 	return earlierIDs
 }
 
-// markMovedMail sets MayRepeat in each of rows that the output has under an id that is not known to exist.
-func (e *exporter) markMovedMail(ctx context.Context, rows []api.Row) error {
-	earlierIDsByRow, isFoundBySource := map[*api.Row][]string{}, map[string]map[string]bool{}
+// recordCopies adds rows to the index, and returns the earlier ids of each unmarked one that has any.
+func (e *exporter) recordCopies(rows []api.Row) (earlierIDsByRow map[*api.Row][]string) {
+	earlierIDsByRow = map[*api.Row][]string{}
 	for index := range rows {
 		row := &rows[index]
 		if !bytes.Contains(row.Fields, []byte(api.UIDValidityField)) {
 			continue
 		}
-		earlierIDs := e.recordMail(row.Source, row.ID, e.ledger.IdentifyRow(row))
-		if len(earlierIDs) == 0 || row.MayRepeat {
-			continue
+		if earlierIDs := e.recordMail(row.Source, row.ID, e.ledger.IdentifyRow(row)); len(earlierIDs) > 0 && !row.MayRepeat {
+			earlierIDsByRow[row] = earlierIDs
 		}
+	}
+	return earlierIDsByRow
+}
+
+func isOverloaded(err error) bool { return hasProblemCode(err, api.CodeOverloaded) }
+
+// markMovedMail sets MayRepeat in each row of earlierIDsByRow that has an earlier id which is not known to exist, and clears it in the others.
+// It reports whether the node has refused a lookup as overloaded.
+func markMovedMail(ctx context.Context, server *client.Client, earlierIDsByRow map[*api.Row][]string) (isRefused bool) {
+	isFoundBySource := map[string]map[string]bool{}
+	for row, earlierIDs := range earlierIDsByRow {
 		if isFoundBySource[row.Source] == nil {
 			isFoundBySource[row.Source] = map[string]bool{}
 		}
-		earlierIDsByRow[row] = earlierIDs
 		for _, id := range earlierIDs {
 			isFoundBySource[row.Source][id] = false
 		}
 	}
 	for sourceName, isFound := range isFoundBySource {
-		e.findExistingIDs(ctx, sourceName, isFound)
+		// The export's own stream reports any other failure that lasts.
+		isRefused = isOverloaded(findExistingIDs(ctx, server, sourceName, isFound)) || isRefused
 	}
 	for row, earlierIDs := range earlierIDsByRow {
 		row.MayRepeat = slices.ContainsFunc(earlierIDs, func(id string) bool { return !isFoundBySource[row.Source][id] })
 	}
-	if len(earlierIDsByRow) == 0 {
-		return nil
-	}
-	return ctx.Err()
+	return isRefused
 }
 
-// findExistingIDs sets isFound for those of its ids that the source has. It ends at a failure, which the export's own stream reports if it lasts.
-func (e *exporter) findExistingIDs(ctx context.Context, sourceName string, isFound map[string]bool) {
+// findExistingIDs sets isFound for those of its ids that the source has.
+func findExistingIDs(ctx context.Context, server *client.Client, sourceName string, isFound map[string]bool) error {
 	for _, group := range groupIDs(slices.Sorted(maps.Keys(isFound))) {
 		request := api.SearchRequest{Query: formatIDQuery(group), Sources: []string{sourceName}, PageSize: new(len(group) + 1)}
-		for row, err := range e.server.IterateRows(ctx, request) {
+		for row, err := range server.IterateRows(ctx, request) {
 			if err != nil {
-				return
+				return err
 			}
 			isFound[row.ID] = true
 		}
 	}
+	return nil
 }

@@ -210,3 +210,17 @@ func TestReviewDoesNotTakeUnreadAttachmentsForChangedOnes(t *testing.T) {
 		assert.True(t, f.runExport().Complete)
 	}
 }
+
+// The manifest may have been signed.
+func TestRerunOfAReviewThatRepairsNothingChangesNoFile(t *testing.T) {
+	for _, fileName := range allFormats {
+		f := newFixtureOfFormat(t, fileName, 2)
+		f.handler.SourceList[1].HasContent = false
+		f.selectRows(`{"source":"mail","id":"0","tags":["hot"]}{"source":"mail","id":"1","tags":["hot"]}{"source":"mail","id":"9","tags":["hot"]}`, "hot")
+		f.handler.Rows[0].Fields = []byte(`{"title":"fee","unsearched_fields":["comments"]}`)
+		f.runExport()
+		expected := f.readFiles()
+		assert.Empty(t, f.runExport().CatchUps, fileName)
+		assert.Equal(t, expected, f.readFiles(), fileName)
+	}
+}

@@ -131,7 +131,7 @@ func (p *producer) fetchRecordFields(ctx context.Context, current *family, field
 		row, err = p.server.FetchRecord(ctx, current.item.RecordReference)
 	}
 	if err == nil {
-		err = p.Selection.verifyReviewedVersion(&current.item, row, p.sourceInfoByName[current.item.Source].Fields)
+		err = p.verifyReviewedVersion(ctx, &current.item, row, p.sourceInfoByName[current.item.Source].Fields)
 	}
 	switch {
 	case hasProblemCode(err, api.CodeNotFound) || isSourceFault(err) && p.Request.AllowIncomplete:

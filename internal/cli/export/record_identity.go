@@ -52,7 +52,7 @@ func (d *downloader) verifyDeclaredFields(ctx context.Context, item *Item) error
 	return nil
 }
 
-// verifyReviewedRecord returns not_found if the record of a tagged row has been edited. It follows the download, which then holds no later edit.
+// verifyReviewedRecord returns not_found if the record of a tagged row has been edited, or may have been. It follows the download, which then holds no later edit.
 func (d *downloader) verifyReviewedRecord(ctx context.Context, item *Item) error {
 	if !d.Selection.hasReviewedVersion(item) {
 		return nil
@@ -61,5 +61,8 @@ func (d *downloader) verifyReviewedRecord(ctx context.Context, item *Item) error
 	if err != nil {
 		return err
 	}
-	return d.Selection.verifyReviewedVersion(item, present, d.infoByName[item.Source].Fields)
+	if name := d.Selection.reviewByRow[item.RecordReference].hashes.findUncomparedField(present); name != "" {
+		return api.NewProblem(api.CodeNotFound, "the source withholds %.100s, so the record cannot be compared with its review; run the export again", name)
+	}
+	return d.verifyReviewedVersion(ctx, item, present, d.infoByName[item.Source].Fields)
 }

@@ -241,3 +241,54 @@ func TestReviewReadsTheAttachmentsOfATicketUnlessTheyCutIt(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, 2, strings.Count(string(content), `"whole"`))
 }
+
+// Gitea lists the attachments of a review only in a record, and for a query that reads attachments.
+func TestProductionComparesAttachmentsAsTheReviewedQueryHasListedThem(t *testing.T) {
+	const whole = `{"title":"fee","attachments":["a","b"],"attachment_text":["kickback"]}`
+	for _, hasContent := range []bool{true, false} {
+		for _, listed := range []string{`{"title":"fee"}`, `{"title":"fee","attachments":["a"]}`} {
+			f := newProductionFixture(t, 1, nil)
+			f.handler.SourceList = []api.SourceInfo{{Name: "mail", HasContent: hasContent, Fields: ticketFields}}
+			f.handler.Rows[0].Fields = []byte(listed)
+			f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":`+listed+`}`, "hot")
+			row := api.Row{Source: "mail", ID: "0", Fields: []byte(whole)}
+			f.overridePath("/v1/", func(writer http.ResponseWriter, request *http.Request) {
+				body, _ := io.ReadAll(request.Body)
+				request.Body = io.NopCloser(strings.NewReader(string(body)))
+				switch {
+				case request.URL.Path == "/v1/records":
+					apitest.Reply(row)(writer, request)
+				case request.URL.Path == "/v1/records/content":
+					writer.Header().Set("Content-Disposition", `attachment; filename="0.json"`)
+					_, _ = io.WriteString(writer, listed)
+				case strings.Contains(string(body), anyAttachments):
+					apitest.Reply(api.ExportLine{Row: &row}, api.ExportLine{End: true})(writer, request)
+				default:
+					f.handler.ServeHTTP(writer, request)
+				}
+			})
+			assert.Equal(t, []string{"attachments without a native: 2"}, f.runExport().IncompleteReasons, "%t, %s", hasContent, listed)
+			assert.Contains(t, f.readDocuments()[0]["TEXT"], "kickback")
+		}
+	}
+}
+
+func TestReviewSavesNoOriginalWhoseRecordItCannotCompare(t *testing.T) {
+	const served, withheld = `{"title":"fee","comments":["a"]}`, `{"title":"fee","unsearched_fields":["comments"]}`
+	for _, scenario := range []struct {
+		reviewed, present string
+		expectedFileCount int64
+	}{
+		{served, withheld, 0},
+		{withheld, withheld, 1},
+		{served, `{"title":"fee","comments":["a"],"unsearched_fields":["attachment_text"]}`, 1},
+	} {
+		f := newFixture(t, "rows.jsonl", 1)
+		f.SaveOriginals, f.handler.Rows[0].Fields = true, []byte(scenario.present)
+		f.selectRows(`{"tags":["hot"],"source":"mail","id":"0","fields":`+scenario.reviewed+`}`, "hot")
+		assert.Equal(t, scenario.expectedFileCount, f.runExport().Originals.FileCount, scenario)
+		if f.handler.Rows[0].Fields = []byte(served); scenario.reviewed == served {
+			assert.Empty(t, f.runExport().IncompleteReasons, scenario)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -101,11 +102,26 @@ func (s *Selection) hasReviewedVersion(item *Item) bool {
 }
 
 // verifyReviewedVersion returns not_found if present, which was read after the row of item was exported, has changed since its review.
-func (s *Selection) verifyReviewedVersion(item *Item, present *api.Row, declared map[string]api.FieldInfo) error {
-	if !s.hasReviewedVersion(item) {
+func (e *exporter) verifyReviewedVersion(ctx context.Context, item *Item, present *api.Row, declared map[string]api.FieldInfo) error {
+	if !e.Selection.hasReviewedVersion(item) {
 		return nil
 	}
-	if name := s.reviewByRow[item.RecordReference].hashes.findChangedField(present, declared); name != "" {
+	hashes := e.Selection.reviewByRow[item.RecordReference].hashes
+	name := hashes.findChangedField(present, declared)
+	// present lists every attachment, whereas a source may list only some for a query that reads none.
+	if name == email.FieldAttachments && hashes[email.FieldAttachmentText] == "" {
+		request := api.SearchRequest{Query: formatIDQuery([]string{item.ID}), Sources: []string{item.Source}}
+		for row, err := range e.server.WithLedger(nil).IterateRows(ctx, request) {
+			if err != nil && !hasProblemCode(err, api.CodeInvalidQuery) && !hasProblemCode(err, api.CodeTokenBudgetExceeded) {
+				return err
+			}
+			if err == nil && row.ID == item.ID {
+				name = hashes.findChangedField(&row, declared)
+				break
+			}
+		}
+	}
+	if name != "" {
 		return api.NewProblem(api.CodeNotFound, "%s", formatChangedFieldReason(name))
 	}
 	return nil
@@ -122,6 +138,19 @@ func (s *Selection) findReviewedDate(item *Item, dates []time.Time) (_ string, i
 		}
 	}
 	return "", false
+}
+
+// findUncomparedField returns a field that the source withholds in present, if it had withheld none in the row that h describes, or "".
+// The original of a record holds none of its attachments.
+func (h fieldHashes) findUncomparedField(present *api.Row) string {
+	withheldNames, _ := decodeFields(present.Fields)[query.UnsearchedFieldsMember].([]any)
+	for _, withheld := range withheldNames {
+		name, _ := withheld.(string)
+		if h[query.UnsearchedFieldsMember] == "" && name != email.FieldAttachments && !slices.Contains(queryDependentFields, name) {
+			return name
+		}
+	}
+	return ""
 }
 
 func formatChangedFieldReason(name string) string {

@@ -9,6 +9,6 @@ Found by `TestOutputHasEachItemOrSaysThatItLacksIt`. No rerun repaired these:
 Fix: a rerun looks up the withheld rows again, and appends their served versions. A row that was not found is followed by a query for the row of its partition. A failed lookup is the reason
 for all of its rows, and a withheld field is not compared.
 
-Cost: one more query for each group of absent rows whose ids have a colon. Each rerun with a row that is still withheld adds a pass to the manifest.
+Cost: one more query for each group of absent rows whose ids have a colon.
 
 Tests: `TestRerunOfAReviewAppendsTheServedVersionOfAWithheldRow`, `TestReviewDoesNotTakeARefusedPartitionForADeletion`, `TestReviewDoesNotTakeUnreadAttachmentsForChangedOnes`.

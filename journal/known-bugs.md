@@ -89,7 +89,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K63 | A pushed text misses a word with markup, a soft hyphen, a zero-width character, a CJK line break or a Turkish i. | No fix exists, or an attempt failed. |
 | K64 | A pushed keyword misses an address inside `Name <address>` or a list. | No fix exists, or an attempt failed. |
 | K65 | An undeclared result cap ends a walk early if it lies in the last run of ties, in an order without a key or time, or after an empty last reply. | Short last runs are fixed. |
-| K67 | Bookmarks fail with `source_reconfigured` when a list of Graph mailboxes shrinks to one, unless a comma follows it. | Breaks no promise. |
+| K67 | Bookmarks fail with `source_reconfigured` when a list of Graph mailboxes shrinks to one, unless a comma follows it. | [Two attempts failed](bugs/rest/graph-last-mailbox.md). |
 | K68 | If Graph's refusal of a mailbox starts or ends during a walk, the walk passes messages; one withheld row says so. A refused guest or user without an address has no row in ordinary searches. | Breaks no promise. |
 | K69 | Without `units`, Gitea's omission of all issues or all pull requests may only list the source as unverified. | An attempt was undone. |
 | K71 | Jira, ServiceNow, Graph, Exchange, Gmail and the sign-in providers are tested only against mocks; Amazon S3, Amazon OpenSearch and Elasticsearch not at all. | Not examined. |

@@ -15,6 +15,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 // newStorageServer has the folders in stateByName. Each has the UIDs 1 and 2, or none.
@@ -124,6 +125,18 @@ func TestInterleaveWaitsForAnAbsentStorageInWhichMailHasArrived(t *testing.T) {
 		stateByName.Store(&present)
 		assert.Subset(t, listMember(t, conformance.ReadRows(t, connector, request), fieldFolder), []string{"D", "INBOX"})
 	}
+}
+
+func TestNewSearchNoticesAnAbsentMailStorage(t *testing.T) {
+	knownbug.Run(t, "ends without a row or a failure", func(t *testing.T) {
+		var stateByName atomic.Pointer[map[string]folderState]
+		stateByName.Store(new(buildFolderStates("INBOX", "Archive")))
+		server := newStorageServer(&stateByName)
+		require.Len(t, conformance.ReadRows(t, server.openFolder(t, "*", ""), source.PageRequest{}), 4)
+		stateByName.Store(&map[string]folderState{"INBOX": {uidValidity: 200}})
+		rows, _, err := conformance.FetchRows(t.Context(), server.openFolder(t, "*", ""), source.PageRequest{})
+		assert.True(t, err != nil || len(rows) > 0, "the search ends without a row or a failure")
+	})
 }
 
 func TestNewMailInManyFinishedFoldersMarksNoEarlierMail(t *testing.T) {

@@ -8,4 +8,4 @@
 - **Cost:** If the only folders that ever had mail are deleted during a walk, the source must be restarted.
 - **What remains:** A new search cannot tell such an account from an empty one. Nor can a time order once mail has arrived in the new INBOX, or if only some of its mailboxes are absent.
   An interleave [notices it despite new mail](second-reading-of-an-absent-storage.md) only after it has finished a folder. The age of a UIDVALIDITY is no evidence, since a new user's INBOX is as young.
-- **Tests:** `TestWalkWaitsForAnAbsentMailStorage`.
+- **Tests:** `TestWalkWaitsForAnAbsentMailStorage`. `TestNewSearchNoticesAnAbsentMailStorage` is expected to fail.

@@ -160,7 +160,7 @@ func (s *Source) probePath() {
 	defer releasePermit()
 	ctx, cancel := context.WithTimeout(context.Background(), max(2*s.policy.GetLatency(), minScarcePathSilence))
 	defer cancel()
-	memory := limiter.NewProbeAccount(ctx)
+	memory := &limiter.ProbeAccount{}
 	defer memory.Close()
 	_, err = s.inner.FetchPage(ctx, source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true, Memory: memory}, func(*source.Row) error { return nil })
 	if ctx.Err() == nil && !isConnectionFailure(err) {

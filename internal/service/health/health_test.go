@@ -144,7 +144,7 @@ func TestSearchRequestsReplaceProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connector := &fakeConnector{}
 		watcher := newTestWatcher(connector, Options{})
-		sendSearchRequest := func() error { return fetchFirstRow(t.Context(), watcher.WrapConnector()) }
+		sendSearchRequest := func() error { return fetchFirstRow(t.Context(), watcher.WrapConnector(), nil) }
 		require.NoError(t, sendSearchRequest())
 		poller := startPoller(t, watcher, nil)
 		for range 99 {
@@ -226,10 +226,10 @@ func TestFailedSearchBringsTheProbeOfALargeFleetForward(t *testing.T) {
 			connector := &fakeConnector{}
 			watcher := newTestWatcher(connector, Options{WatcherCount: 100_000})
 			poller := startPoller(t, watcher, nil)
-			_, err := sendProbe(t.Context(), watcher.WrapConnector(), watcher.options.Policy)
+			_, err := sendProbe(t.Context(), watcher.WrapConnector(), watcher.options.Policy, nil)
 			require.NoError(t, err)
 			breakSource(connector)
-			_, err = sendProbe(t.Context(), watcher.WrapConnector(), watcher.options.Policy)
+			_, err = sendProbe(t.Context(), watcher.WrapConnector(), watcher.options.Policy, nil)
 			require.Error(t, err)
 			time.Sleep(detectionTime)
 			assert.Equal(t, code, poller.GetHealth().Code)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
-	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -18,11 +17,11 @@ var errConnectorPanic = errors.New("the connector panicked during a probe")
 
 // sendProbe asks for the first row of the source, which needs the same connection, login and privileges as a search.
 // The latency of a success excludes the time in the source's queue.
-func sendProbe(ctx context.Context, connector source.Connector, sourcePolicy *scheduler.Policy) (time.Duration, error) {
+func sendProbe(ctx context.Context, connector source.Connector, sourcePolicy *scheduler.Policy, memory source.MemoryAccount) (time.Duration, error) {
 	startTime := time.Now()
 	latency, err := scheduler.Execute(ctx, sourcePolicy, probeCall, func(ctx context.Context) (time.Duration, error) {
 		attemptStartTime := time.Now()
-		err := fetchFirstRow(ctx, connector)
+		err := fetchFirstRow(ctx, connector, memory)
 		return time.Since(attemptStartTime), err
 	})
 	if err != nil {
@@ -32,14 +31,12 @@ func sendProbe(ctx context.Context, connector source.Connector, sourcePolicy *sc
 }
 
 // fetchFirstRow turns a panic into an error, so that a reply that trips a parser does not end the node.
-func fetchFirstRow(ctx context.Context, connector source.Connector) (err error) {
+func fetchFirstRow(ctx context.Context, connector source.Connector, memory source.MemoryAccount) (err error) {
 	defer func() {
 		if recover() != nil {
 			err = errConnectorPanic
 		}
 	}()
-	memory := limiter.NewProbeAccount(ctx)
-	defer memory.Close()
 	request := source.PageRequest{Order: source.OrderSource, Limit: 1, OmitsContent: true, IsProbe: true, Memory: memory}
 	if capabilities := connector.Capabilities(); capabilities.FixedPageSize {
 		request.Limit = capabilities.MaxPageSize

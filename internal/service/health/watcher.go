@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fedsearch/fedsearch/api"
+	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/source"
 )
@@ -45,6 +46,8 @@ type Options struct {
 type Watcher struct {
 	options      Options
 	baseInterval time.Duration
+	// prober belongs to the call of Check that has set isProbing.
+	prober limiter.Prober
 
 	mutex sync.Mutex
 	// observation is the result of the last probe or successful request.
@@ -87,7 +90,11 @@ func NewWatcher(options Options) *Watcher {
 // that arrive during a probe get the previous observation.
 func (w *Watcher) Check(ctx context.Context) api.SourceHealth {
 	if w.startProbe() {
-		latency, err := sendProbe(ctx, w.options.Connector, w.options.Policy)
+		var latency time.Duration
+		err := w.prober.RunProbe(ctx, func(memory source.MemoryAccount) (err error) {
+			latency, err = sendProbe(ctx, w.options.Connector, w.options.Policy, memory)
+			return err
+		})
 		w.finishProbe(latency, err)
 	}
 	w.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/connector/native"
 	"github.com/fedsearch/fedsearch/internal/engine/limiter"
 	"github.com/fedsearch/fedsearch/internal/engine/site"
+	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
 	"github.com/fedsearch/fedsearch/internal/scheduler/profile"
 	"github.com/fedsearch/fedsearch/internal/source"
@@ -118,7 +120,7 @@ func (r *siteReply) reserveFilters(ctx context.Context, bodyBytes int, releaseBo
 	}
 	defer endParsing()
 	switch r.filters, filterBytes = parseFilters(r.request); {
-	case filterBytes > memory.GetMaxRequestBytes():
+	case filterBytes > memory.GetMaxRequestBytes() && slices.ContainsFunc(r.request.Queries, isBoundedQuery):
 		return 0, nil, api.NewProblem(api.CodeRequestTooLarge, "%s: use fewer terms or sources, or raise that of the gateway", memory.DescribeExcess("the query", filterBytes))
 	case filterBytes/decodedBodyFactor < smallBodyBytes:
 		return filterBytes, func() {}, nil
@@ -127,6 +129,9 @@ func (r *siteReply) reserveFilters(ctx context.Context, bodyBytes int, releaseBo
 	release, err = budget.reserveBytes(ctx, int64(bodyBytes)+filterBytes/decodedBodyFactor)
 	return filterBytes, release, err
 }
+
+// isBoundedQuery is false for the query of a token of 0.7.0 or earlier, which had no bound on its memory and must keep working.
+func isBoundedQuery(serialized query.Serialized) bool { return serialized.Grammar >= query.Grammar7 }
 
 func (g *Gateway) newSiteReply(request *site.Request, current *generation) *siteReply {
 	reply := &siteReply{gateway: g, generation: current, request: request, streams: make([]siteStream, len(request.Streams))}

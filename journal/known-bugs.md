@@ -28,7 +28,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 
 ### Limits and access
 - A healthy source without `limits` whose latency varies by seconds [can be taken for a queue](bugs/operations/many-nodes-do-not-bound-a-queue.md), which fails up to 4% of its reads.
-- A node with `memory_limit: 64MiB` reached 73 MiB with one client that read rows of 900 KB, text files of 6 MB and 60 sources. Probably that is [the bound of a request that is alone](bugs/gateway/overloaded-gateway-exceeds-small-memory-limit.md).
 - The rate of new scans on one node [is 25 pages/s](bugs/operations/burst-of-new-scans-collapses-a-node.md#the-share-of-the-scans), where d9fd47e2 had 33.
 - The larger lease of new scans lowered their simulated rate at 512 MiB from 34 to 23 pages/s. One disturbed run of `BenchmarkOverload` then had a peak of 16 scans a second, against 21 to 24 with 62fbb870.
 - A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870, mostly for the hop through a source's owner.
@@ -74,7 +73,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K39 | Neither found nor listed: a phrase in a wrapped cell of a text table without rules, in a JSON array of fragments, or interrupted in every reading of a PDF; the words of two touching PDF cells. | Ruled tables and split strings are fixed. Further readings would add more false matches than finds. |
 | K40 | Neither found nor listed: a compressed file in a hex dump, touching fields of other record formats, and unreadable base64 below 4 KiB. | Quoted base64, UTF-7, HZ, Punycode, text in dumps and tags inside a word are fixed. |
 | K41 | If an HTTP source answers a download with status 200 and an error in XML (on S3 also JSON), that error is searched in place of the file, with no sign. | An error with an `ETag` or `Last-Modified` is still searched in place of an object. |
-| K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. Stored markup is not charged, and an HTML body peaks at eight times its size, with at most 5.5 charged. | [HTML in REST fields, and the cancellation of markup, are fixed.](bugs/operations/converted-html-outside-the-account.md) |
+| K43 | A header of 1 MiB takes 0.7 s without cancellation and 13 MB outside the account. Stored markup is not charged, and an HTML body peaks at eight times its size, with at most 5.5 charged. | [HTML in REST fields, and the cancellation of markup, are fixed.](bugs/operations/converted-html-outside-the-account.md) The rest has expected failures. |
 | K44 | In `interleave`, a delivered mail that is moved to a later folder comes again under a new id, unmarked. | [Fixed for exports](bugs/export/moved-mail-is-exported-twice-unmarked.md). No fix exists for a token alone. |
 | K48 | A link without `uid_validity` opens another mail after the only folder was replaced. | No fix exists, or an attempt failed. |
 | K52 | Gmail's download budget starts at zero after a restart or a change of owner, so Google can still suspend the account. | [An attempt failed](bugs/imap/download-budget-after-a-restart.md). |

@@ -16,6 +16,7 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/record"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 const hostileBytes = 600 << 10
@@ -117,4 +118,22 @@ func TestUnclosedDelimitersTakeLinearTime(t *testing.T) {
 			assert.Contains(t, strings.Join(parties.Names, " "), "lee@south.example")
 		}
 	}
+}
+
+func TestLongHeaderIsChargedToItsRequest(t *testing.T) {
+	knownbug.Run(t, "the header is not charged", func(t *testing.T) {
+		var recipients strings.Builder
+		for index := 0; recipients.Len() < hostileBytes; index++ {
+			fmt.Fprintf(&recipients, "user%d@north.example,\n ", index)
+		}
+		message, reservedBytes := email.Parse([]byte("To: "+recipients.String()+"lee@south.example\n\nzebra")), 0
+		message.Account = reading.Account{Context: t.Context(), Reserve: func(byteCount int) error {
+			reservedBytes += byteCount
+			return nil
+		}}
+		content, err := message.ExtractWithHeader(nil)
+		require.NoError(t, err)
+		require.Contains(t, content.Text, "lee@south.example")
+		require.GreaterOrEqual(t, reservedBytes, len(content.Text), "the header is not charged")
+	})
 }

@@ -75,10 +75,10 @@ func (l *Lease) Grow(byteCount int64, isNeeded bool) bool {
 	return true
 }
 
-// fitsHardLimit reports whether a needed reply may add byteCount bytes. Exports hold memory for minutes, so they stay
-// within their class, and one that cannot resumes later from its checkpoint. A single export must always progress.
+// fitsHardLimit reports whether a needed reply may add byteCount bytes. Exports and large queries hold memory for minutes, so they stay
+// within their class, and an export that cannot resumes later from its checkpoint. A single one must always progress.
 func (l *Lease) fitsHardLimit(byteCount int64) bool {
-	if exports := &l.limiter.classes[Export]; l.class == Export && exports.leaseCount > 1 && exports.used+byteCount > exports.capacity {
+	if own := &l.limiter.classes[l.class]; (l.class == Export || l.class == LargeQuery) && own.leaseCount > 1 && own.used+byteCount > own.capacity {
 		l.refusedSize = l.granted + byteCount
 		return false
 	}

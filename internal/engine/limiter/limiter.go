@@ -41,6 +41,8 @@ const (
 	// bulkBytesPerCore bounds the bulk class on a node with few cores. It amounts to a scan backlog of a fraction of
 	// a second, so that admitted scans finish long before source_timeout.
 	bulkBytesPerCore = 64 << 20
+	// Pages that hold at most the hard limit divided by idlePagesDivisor let another request exceed that limit.
+	idlePagesDivisor = 8
 	// queuePercent bounds what the plans of the queued pages of each class hold.
 	queuePercent = 6
 
@@ -66,6 +68,8 @@ const (
 	Export
 	// Query leases hold the bound filters of a long query, beside the lease of its page, export or count.
 	Query
+	// LargeQuery leases replace those that would take much of that class, so that one report locks no word list out.
+	LargeQuery
 	classCount
 )
 
@@ -108,7 +112,7 @@ func (l *Limiter) setCapacity(capacity int64) {
 	l.capacity, l.hardLimit = capacity, capacity+l.getLiveShare(hardLimitPercent-capacityPercent)
 	l.classes[Cheap].capacity, l.classes[Export].capacity = capacity, capacity*exportPercent/capacityPercent
 	l.classes[Bulk].capacity = min(l.getIdleBulkCapacity(), l.maxBulkCapacity)
-	l.classes[Query].capacity = capacity * queryPercent / capacityPercent
+	l.classes[Query].capacity, l.classes[LargeQuery].capacity = capacity*queryPercent/capacityPercent, capacity*largeQueryPercent/capacityPercent
 }
 
 // getIdleBulkCapacity returns the bound on scans and exports while there is no cheap page. When connections have lowered the capacity,
@@ -125,19 +129,17 @@ func (l *Limiter) getBulkCapacity() int64 {
 }
 
 func (l *Limiter) getUsed() int64 {
-	return l.classes[Cheap].used + l.classes[Bulk].used + l.classes[Export].used + l.classes[Query].used
+	return l.classes[Cheap].used + l.classes[Bulk].used + l.classes[Export].used + l.classes[Query].used + l.classes[LargeQuery].used
 }
 
-// getHardLimit lets a request that is alone exceed the runtime's limit, because the largest file and the longest query follow from memory_limit.
+// getHardLimit lets one request exceed the runtime's limit while the other pages hold little, because the largest file and the longest
+// query follow from memory_limit. Exports do not count, since one may last for hours.
 func (l *Limiter) getHardLimit(lease *Lease) int64 {
-	if l.shortfallBytes == 0 {
-		return l.hardLimit
+	otherBytes := l.classes[Cheap].used + l.classes[Bulk].used
+	if lease.admitted > 0 && lease.class <= Bulk {
+		otherBytes -= lease.granted
 	}
-	otherCount := l.classes[Cheap].leaseCount + l.classes[Bulk].leaseCount + l.classes[Export].leaseCount
-	if lease.admitted > 0 && lease.class != Query {
-		otherCount--
-	}
-	if otherCount > 0 {
+	if l.shortfallBytes == 0 || otherBytes > l.hardLimit/idlePagesDivisor {
 		return l.hardLimit
 	}
 	return min(l.hardLimit+l.shortfallBytes*(livePercent+hardLimitPercent-capacityPercent)/livePercent, l.getShare(hardLimitPercent))
@@ -149,7 +151,7 @@ func (l *Limiter) hasWaiters() bool { return l.classes[Cheap].queued+l.classes[B
 // getFreeBytes returns the bytes that pageClass can add without exceeding any capacity. It is negative if one is exceeded.
 func (l *Limiter) getFreeBytes(pageClass Class) int64 {
 	freeBytes := min(l.capacity-l.getUsed(), l.classes[pageClass].capacity-l.classes[pageClass].used)
-	if pageClass == Cheap || pageClass == Query {
+	if pageClass == Cheap || pageClass >= Query {
 		return freeBytes
 	}
 	return min(freeBytes, l.getBulkCapacity()-l.classes[Bulk].used-l.classes[Export].used)
@@ -160,7 +162,7 @@ func (l *Limiter) getFreeBytes(pageClass Class) int64 {
 // kept idle for that case.
 func (l *Limiter) canAdmit(lease *Lease) bool {
 	var reserveBytes int64
-	if lease.class <= Bulk && 2*(lease.account.used+lease.granted)*l.countAccounts() < l.getUsed() {
+	if (lease.class <= Bulk || lease.class == Query) && 2*(lease.account.used+lease.granted)*l.countAccounts() < l.getUsed() {
 		reserveBytes = l.getLiveShare(reservePercent)
 	}
 	return lease.granted <= l.getFreeBytes(lease.class)+reserveBytes || l.fitsMinimumShare(lease, lease.granted)

@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-var classNames = [classCount]string{Cheap: "cheap", Bulk: "bulk", Export: "export", Query: "query"}
+var classNames = [classCount]string{Cheap: "cheap", Bulk: "bulk", Export: "export", Query: "query", LargeQuery: "large_query"}
 
 type metrics struct {
 	refusals     [classCount]prometheus.Counter

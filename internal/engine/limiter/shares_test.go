@@ -36,7 +36,7 @@ func TestQueueIsBoundedByThePlansOfItsPages(t *testing.T) {
 	})
 }
 
-func TestLongestQueryLeavesSpaceForItsPageAndNoneForAnotherQuery(t *testing.T) {
+func TestLongestQueryLeavesSpaceForItsPageAndForShorterQueries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := New(testMemoryLimit, nil)
 		lease, err := limiter.AdmitQuery(t.Context(), "a", testMemoryLimit)
@@ -44,26 +44,50 @@ func TestLongestQueryLeavesSpaceForItsPageAndNoneForAnotherQuery(t *testing.T) {
 		assert.Equal(t, limiter.GetMaxRequestBytes(), lease.GetSize())
 		_, err = limiter.Admit(t.Context(), "a", Bulk, 10*pageBytes)
 		require.NoError(t, err)
-		_, err = limiter.AdmitQuery(t.Context(), "b", pageBytes)
+		_, err = limiter.AdmitQuery(t.Context(), "b", 4*pageBytes)
 		require.ErrorIs(t, err, ErrOverloaded)
+		for _, callerID := range []string{"a", "b"} {
+			_, err = limiter.AdmitQuery(t.Context(), callerID, pageBytes)
+			require.NoError(t, err, callerID)
+		}
 	})
 }
 
-func TestOnlyARequestThatIsAloneExceedsASmallRuntimeLimit(t *testing.T) {
+func TestLargeQueriesShareTheirClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := New(testMemoryLimit, nil)
+		for _, step := range []struct {
+			percent  int64
+			expected error
+		}{{10, nil}, {30, ErrOverloaded}, {17, nil}, {2, ErrOverloaded}, {1, nil}} {
+			_, err := limiter.AdmitQuery(t.Context(), "a", limiter.getShare(step.percent))
+			require.ErrorIs(t, err, step.expected, "%d%%", step.percent)
+		}
+	})
+}
+
+func TestRequestExceedsASmallRuntimeLimitOnlyWhileOtherPagesHoldLittle(t *testing.T) {
 	const memoryLimit, runtimeLimit, idleBytes = 64 << 20, 24 << 20, 10 << 20
-	for pageCount, expected := range map[int]bool{1: true, 2: false} {
+	for name, test := range map[string]struct {
+		otherClass Class
+		otherBytes int64
+		expected   bool
+	}{
+		"a small page": {Cheap, 128 << 10, true},
+		"an export":    {Export, pageBytes, true},
+		"a large page": {Cheap, 2 * pageBytes, false},
+		"a scan":       {Bulk, 2 * pageBytes, false},
+	} {
 		limiter := New(memoryLimit, nil)
 		limiter.setRuntimeLimit(runtimeLimit)
 		for range 10 {
 			limiter.adjustCapacity(idleBytes)
 		}
 		assert.Less(t, limiter.hardLimit+idleBytes, int64(runtimeLimit))
-		var lease *Lease
-		for range pageCount {
-			var err error
-			lease, err = limiter.Admit(t.Context(), "a", Cheap, pageBytes)
-			require.NoError(t, err)
-		}
-		assert.Equal(t, expected, lease.Grow(limiter.GetMaxRequestBytes(), true), "%d pages", pageCount)
+		_, err := limiter.Admit(t.Context(), "b", test.otherClass, test.otherBytes)
+		require.NoError(t, err)
+		lease, err := limiter.Admit(t.Context(), "a", Cheap, pageBytes)
+		require.NoError(t, err)
+		assert.Equal(t, test.expected, lease.Grow(limiter.GetMaxRequestBytes(), true), name)
 	}
 }

@@ -2,9 +2,12 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine/plan"
 	"github.com/fedsearch/fedsearch/internal/query/match"
 	"github.com/fedsearch/fedsearch/internal/scheduler"
@@ -53,7 +56,7 @@ func (s *Source) serveExchange(ctx context.Context, exchange *link.Exchange) (er
 	case operationAcquirePermit:
 		return s.servePermit(ctx, exchange, call, asked.Rank)
 	case operationClaimPool:
-		sendResult(exchange, nil, &result{NeedsPool: s.pool.serveClaim()})
+		sendResult(exchange, nil, &result{NeedsPool: s.pool.serveClaim(s.path.hasFailed())})
 		return nil
 	case operationRecordPage:
 		s.policy.RecordPage(asked.FirstByteDelay)
@@ -100,7 +103,9 @@ type attempt struct {
 	reply   *rowReply
 	monitor source.Monitor
 	memory  memoryAccount
-	encoder rowEncoder
+	// isRelayed is true if this node's own path had failed at the start of the attempt.
+	isRelayed bool
+	encoder   rowEncoder
 	// chunk is nil before the first row, so that a request that waits holds no buffer.
 	chunk             *link.Buffer
 	result            result
@@ -151,7 +156,11 @@ func (r *rowReply) serve(ctx context.Context, call scheduler.Call) error {
 }
 
 func (r *rowReply) runAttempt(ctx context.Context) (*attempt, error) {
+	if scheduler.IsRedirected(ctx) && r.interruptSender() {
+		return nil, context.Canceled
+	}
 	a := &attempt{reply: r, monitor: source.GetMonitor(ctx), memory: memoryAccount{budget: &r.source.fleet.memory}, largestChunkBytes: smallChunkBytes}
+	a.isRelayed = r.source.path.hasFailed()
 	err := a.fetchRows(ctx)
 
 	r.mutex.Lock()
@@ -170,6 +179,22 @@ func (r *rowReply) runAttempt(ctx context.Context) (*attempt, error) {
 		return nil, ctx.Err()
 	}
 	return a, err
+}
+
+// interruptSender ends a read that has timed out after some of its rows were sent, and reports whether any were. A redirected attempt
+// cannot replace those, so the client repeats the read, unless another node has already tried.
+func (r *rowReply) interruptSender() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sender == nil {
+		return false
+	}
+	if !r.sender.isRelayed {
+		r.source.path.setProbeTime(time.Now().Add(probeInterval))
+	}
+	detail := fmt.Sprintf("the source was silent for %v in the middle of a reply", r.source.policy.GetTimeout())
+	r.cancel(&source.Error{Code: api.SourceTimeout, Detail: detail, Transient: !r.sender.isRelayed})
+	return true
 }
 
 func (a *attempt) fetchRows(ctx context.Context) (err error) {

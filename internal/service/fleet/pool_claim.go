@@ -55,7 +55,7 @@ func (s *Source) usePool() (endUse func()) {
 	p := &s.pool
 	p.mutex.Lock()
 	p.activeCount++
-	needsClaim := p.ctx != nil && !p.isActive()
+	needsClaim := p.ctx != nil && (!p.isNeeded || !p.isActive())
 	p.mutex.Unlock()
 	if needsClaim {
 		s.updatePool(true, false)
@@ -69,18 +69,20 @@ func (s *Source) usePool() (endUse func()) {
 }
 
 // updatePool keeps a pool if isOwner is true or requests have used it recently. With triesWhole it repeats the claim of half a pool.
+// An owner whose path has failed leaves the whole pool to its relay. It still keeps the connection of a probe, whose login may be slow.
 func (s *Source) updatePool(isOwner, triesWhole bool) {
 	p := &s.pool
 	p.claimMutex.Lock()
 	defer p.claimMutex.Unlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isNeeded = isOwner || p.activeCount > 0 || time.Since(p.lastUseTime) < exclusiveLingerDuration
+	wasNeeded := p.isNeeded
+	p.isNeeded = p.activeCount > 0 || !s.path.hasFailed() && (isOwner || time.Since(p.lastUseTime) < exclusiveLingerDuration)
 	if !p.isNeeded {
-		p.setMode(false, false)
+		p.setMode(isOwner, false)
 		return
 	}
-	if p.whole.cancel != nil || p.isActive() && !triesWhole {
+	if p.whole.cancel != nil || wasNeeded && p.isActive() && !triesWhole {
 		return
 	}
 	claimCount := p.claimCount
@@ -106,10 +108,13 @@ func (s *Source) claimPool(ctx context.Context) (isContested bool) {
 }
 
 // serveClaim halves a whole pool, and reports whether this node needs one.
-func (p *sharedPool) serveClaim() (isNeeded bool) {
+func (p *sharedPool) serveClaim(hasPathFailed bool) (isNeeded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.claimCount++
+	if hasPathFailed && p.activeCount == 0 {
+		p.isNeeded = false
+	}
 	if p.whole.cancel != nil {
 		p.setMode(true, false)
 	}

@@ -58,3 +58,32 @@ func TestOwnersOfTheOldAndTheNewSettingsEachKeepHalfAPool(t *testing.T) {
 		assert.False(t, reloaded.connector.isMinimallyWarm.Load())
 	})
 }
+
+func TestRelayKeepsAWholePoolWhileTheOwnerCannotReachTheSource(t *testing.T) {
+	for _, fault := range []func(context.Context, int) error{refuseConnection, dropPackets} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startVirtualFleet(t, 3, fourSlots, 5*time.Second)
+			owner, relay := f.nodes[0], f.nodes[1]
+			for _, n := range f.nodes {
+				n.startDatabasePool()
+			}
+			fetchPages := func() {
+				for range 20 {
+					require.NoError(t, f.nodes[2].fetchSmallPage())
+					time.Sleep(maintenanceInterval / 2)
+					assert.False(t, owner.connector.isWarm.Load() && relay.connector.isWarm.Load(), "two nodes keep a whole pool")
+				}
+			}
+			fetchPages()
+			owner.setHook(fault)
+			fetchPages()
+			assert.True(t, relay.connector.isWarm.Load())
+			assert.True(t, owner.connector.isMinimallyWarm.Load(), "the owner keeps a connection whose login outlasts a probe")
+
+			owner.setHook(func(context.Context, int) error { return nil })
+			fetchPages()
+			assert.True(t, owner.connector.isWarm.Load())
+			assert.False(t, relay.connector.isMinimallyWarm.Load())
+		})
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/base/sleep"
+	"github.com/fedsearch/fedsearch/internal/source"
 )
 
 const redirectedReadCount = 12
@@ -98,5 +99,42 @@ func TestWaitersForASourceThatHangsFailSoonAfterTheTimeout(t *testing.T) {
 		startTime := time.Now()
 		assert.NotContains(t, f.fetchConcurrentPages(0), nil)
 		assert.Less(t, time.Since(startTime), 2*timeout)
+	})
+}
+
+// silenceLongReplies makes the replies to the first nodeCount nodes fall silent after their first chunk. It returns the rows of such a reply.
+func (f *virtualFleet) silenceLongReplies(nodeCount int) (rowCount int) {
+	silentIndex := 2 * chunkBytes / len(formatRow(0))
+	for _, n := range f.nodes[:nodeCount] {
+		n.setHook(func(ctx context.Context, index int) error {
+			if index == silentIndex {
+				return dropPackets(ctx, index)
+			}
+			return nil
+		})
+	}
+	return silentIndex + 10
+}
+
+func TestForwardedReplyThatFallsSilentIsRepeatedThroughAnotherNode(t *testing.T) {
+	for _, extraKeys := range []string{fourSlots, ""} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startVirtualFleet(t, 3, extraKeys, 5*time.Second)
+			f.nodes[2].assertPage(1)
+			f.nodes[2].assertPage(f.silenceLongReplies(1))
+		})
+	}
+}
+
+func TestForwardedReplyThatFallsSilentOnTwoPathsNamesTheSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 5 * time.Second
+		f := startVirtualFleet(t, 3, fourSlots, timeout)
+		f.nodes[2].assertPage(1)
+		startTime := time.Now()
+		_, err := f.nodes[2].fetchRows(t.Context(), source.PageRequest{Limit: f.silenceLongReplies(len(f.nodes))})
+		require.ErrorContains(t, err, string(api.SourceTimeout))
+		assert.Less(t, time.Since(startTime), timeout*5/2)
+		assert.Equal(t, []int64{2, 1, 0}, listRequestCounts(f.nodes))
 	})
 }

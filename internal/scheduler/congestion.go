@@ -7,7 +7,7 @@ import (
 
 // journal/decisions/admission.md has the measurements behind these values.
 const (
-	// The source has a standing queue if the fastest reply of a round is later than usual by timeout/queueDelayDivisor.
+	// The source has a standing queue if the fastest reply of a round is later than usual by timeout/queueDelayDivisor plus the scatter.
 	queueDelayDivisor = 10
 	roundSampleCount  = 8
 	// minCongestionLimit requests are always admitted, since so few are not what overloads a source.
@@ -16,6 +16,8 @@ const (
 	// A source is merely slow if two late rounds in a row differ by less than this part of their latency. A queue would have shrunk
 	// after a cut, or grown without one, also by the requests of other nodes.
 	minLatencyChange = 0.05
+	// So it is if they differ by less than scatterFactor times the scatter, which is an average over about scatterSampleCount replies.
+	scatterFactor, scatterSampleCount = 1.5, 16
 	// Each such round doubles a bound. After maxSteadyCount in a row, each also moves the usual latency halfway to its own.
 	maxSteadyCount = 2
 	// Two late rounds in a row show a queue if they differ by this part of their latency, and by more than the replies of the second. The
@@ -37,6 +39,11 @@ type congestionLimit struct {
 	usualLatency, lateLatency time.Duration
 	// throughput is that of the last round, in requests a second by Little's law.
 	throughput float64
+	// scatter is the mean difference between the latencies of successive replies, of which the last had lastLatency. A queue delays
+	// such replies alike, so the scatter is what the latency of a round can change by chance.
+	scatter, lastLatency time.Duration
+	// previousMaxLatency is maxLatency of the last round.
+	previousMaxLatency time.Duration
 	// steadyCount counts the late rounds in a row that were as slow as the one before.
 	steadyCount int
 	// cautiousRoundCount is what remains of maxCautiousRoundCount.
@@ -56,6 +63,8 @@ func (c *congestionLimit) isReached(activeCount int) bool {
 }
 
 func (c *congestionLimit) recordReply(admitted grant, latency, timeout time.Duration, now time.Time) {
+	c.scatter += ((latency - cmp.Or(c.lastLatency, latency)).Abs() - c.scatter) / scatterSampleCount
+	c.lastLatency = latency
 	c.lateReplyCount++
 	if usualLatency := cmp.Or(c.usualLatency, c.minLatency); usualLatency == 0 || latency <= computeMaxLatency(usualLatency, timeout) {
 		c.lateReplyCount = 0
@@ -70,7 +79,7 @@ func (c *congestionLimit) recordReply(admitted grant, latency, timeout time.Dura
 	c.sampleCount++
 	if c.sampleCount == roundSampleCount {
 		c.endRound(timeout)
-		c.roundTime, c.sampleCount, c.maxLatency = now, 0, 0
+		c.roundTime, c.sampleCount, c.previousMaxLatency, c.maxLatency = now, 0, c.maxLatency, 0
 	}
 }
 
@@ -82,14 +91,16 @@ func computeMaxLatency(usualLatency, timeout time.Duration) time.Duration {
 func (c *congestionLimit) endRound(timeout time.Duration) {
 	previousLatency, steadyCount := c.lateLatency, c.steadyCount
 	c.lateLatency, c.steadyCount = 0, 0
-	isSteady := (c.minLatency - previousLatency).Abs() < scale(previousLatency, minLatencyChange)
-	if previousLatency > 0 && (c.minLatency-previousLatency).Abs() > max(scale(previousLatency, minQueueChange), c.maxLatency-c.minLatency) {
+	// A queue moves both the fastest and the slowest reply of a round.
+	change, noise := min((c.minLatency-previousLatency).Abs(), (c.maxLatency-c.previousMaxLatency).Abs()), scale(c.scatter, scatterFactor)
+	isSteady := previousLatency > 0 && change < max(scale(previousLatency, minLatencyChange), noise)
+	if previousLatency > 0 && change > max(scale(previousLatency, minQueueChange), c.maxLatency-c.minLatency, noise) {
 		c.cautiousRoundCount = maxCautiousRoundCount
 	}
 	throughput := float64(c.activeCount) / c.minLatency.Seconds()
 	hasSlowed := throughput < minThroughputRatio*c.throughput
 	c.throughput = throughput
-	maxLatency := computeMaxLatency(c.usualLatency, timeout)
+	maxLatency := computeMaxLatency(c.usualLatency, timeout) + c.scatter
 	switch {
 	case c.usualLatency > 0 && c.minLatency <= maxLatency:
 		c.usualLatency = min(c.usualLatency, c.minLatency)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fedsearch/fedsearch/internal/config"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
 
 var orderCount = flag.Int64("orders", 6, "orders of concurrent requests in TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether")
@@ -114,6 +115,32 @@ func checkSharedOverloadedSource(t *testing.T, orderModulus int64) {
 			}
 		})
 	}
+}
+
+func TestManyNodesWithoutPeersBoundTheQueueOfAnOverloadedSource(t *testing.T) {
+	knownbug.Run(t, "a light caller waits in the source's queue", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const nodeCount = 40
+			// The source serves 100 requests a second, and gets 200.
+			s := newModelSource(conditions{roundTrip: 100 * time.Millisecond, workerCount: 4, rowTime: 40 * time.Millisecond})
+			var calls sync.WaitGroup
+			var p *Policy
+			for range nodeCount {
+				node := newPolicy(config.Source{}, 1)
+				calls.Go(func() {
+					offerLoad(&calls, node, s, "busy", 1, 10*time.Second)
+					offerLoad(&calls, node, s, "busy", 5, 20*time.Second)
+				})
+				p = node
+				time.Sleep(time.Second / nodeCount)
+			}
+			time.Sleep(20 * time.Second)
+			light := offerLoad(&calls, p, s, "light", 1, 5*time.Second)
+			calls.Wait()
+			assert.Zero(t, light.failedCount, "a light caller waits in the source's queue")
+			assert.Less(t, light.maxLatency, 2500*time.Millisecond, "a light caller waits in the source's queue")
+		})
+	})
 }
 
 func TestSourceThatBecomesSlowWithoutAQueueServesEveryRead(t *testing.T) {

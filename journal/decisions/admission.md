@@ -129,7 +129,8 @@ The delay works because the benchmark has at most 8,000 requests in flight, so a
 so it is refused whenever the node serves fewer than 255.
 
 **HTTP/2 stays at a third to a half of its limit.** The profile showed the core a third idle: the lag of the refusals' bursts probably holds the rate at its lower bound. Raising that bound from 15 to 35% of the CPU time
-served 27% in one run, with a p99 of 15 times the floor instead of 2.6, and was not kept.
+served 27% in one run, with a p99 of 15 times the floor instead of 2.6, and was not kept. On a simulated core, bursts of 1,000 requests lower the result to 63% of the limit, against 90% without
+bursts. `TestTenTimesThePeakLeavesTheThroughputThatRefusalsAllow` has that model, which explains only a part of the loss.
 
 ## Health checks and clients
 

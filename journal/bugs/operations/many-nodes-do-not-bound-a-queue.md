@@ -7,5 +7,5 @@
 - **Figures, on a simulated clock:** All 288 orders of requests pass with three nodes, and the longest wait in 128 further runs was 1.41 s. 200 nodes with `peers` keep it under 2.5 s.
 - **Options that lost:** Steps alone left waits of up to 4 s. A floor of 4 requests failed 490 of 900 reads of a healthy source whose latency varied by 2 s, and eight nodes still waited 5.6 s. A node with a few replies a second cannot tell such a source from a queue.
 - **Cost:** While a source is late, its reads take the hop to the owner.
-- **What remains:** Without `peers`, five nodes had waits of up to 3.4 s, and more nodes do not bound this source. They need `limits`. A healthy source whose replies take 2.1 to 4.6 s can still be taken for a queue: about 1% of the orders of concurrent requests failed up to 36 of 900 reads, before and after this change. With 0.8 to 2.8 s, 107 of 400 runs failed about 3 reads before it, and 79 after it. No test has a reliable trigger for that.
+- **What remains:** Without `peers`, five nodes had waits of up to 3.4 s, and more nodes do not bound this source. They need `limits` (`TestManyNodesWithoutPeersBoundTheQueueOfAnOverloadedSource`). The hop made [another bug](scattered-latency-is-taken-for-a-queue.md) worse.
 - **Test:** `TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether`, whose flag `-orders 288` runs all orders in three minutes, and `TestLargeFleetBoundsTheQueueOfASourceWithoutLimits`.

@@ -1,5 +1,7 @@
 package query
 
+import "github.com/fedsearch/fedsearch/internal/base/heapgate"
+
 // Bind returns q as a filter over schema, with constants folded. A term is false if schema does not declare its
 // field, or declares it with a type that the term does not suit.
 func (q *Query) Bind(schema Schema) Filter {
@@ -156,6 +158,7 @@ func (b *binder) bindTime(field Field, term *term) Filter {
 
 func (b *binder) addPredicate(field Field, operator Operator, value string) Filter {
 	if len(b.predicates) == cap(b.predicates) {
+		heapgate.WaitForCollector(b.blockSize * predicateBytes)
 		b.predicates = make([]Predicate, 0, b.blockSize)
 	}
 	added := Predicate{Field: field.Name, Type: field.Type}

@@ -3,11 +3,16 @@ package match
 import (
 	"slices"
 
+	"github.com/fedsearch/fedsearch/internal/base/heapgate"
 	"github.com/fedsearch/fedsearch/internal/query"
 )
 
+// compiledFilterFactor is what Compile allocates for each byte of the JSON of its filter.
+const compiledFilterFactor = 10
+
 // Compile prepares filter for evaluation.
 func Compile(filter query.Filter) *Matcher {
+	heapgate.WaitForCollector(compiledFilterFactor * filter.EstimateJSONBytes())
 	var c compiler
 	if hasTextPattern(filter) {
 		filter = filter.MapPredicates(addPatternGuard)

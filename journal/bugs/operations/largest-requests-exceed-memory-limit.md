@@ -2,12 +2,13 @@
 
 - **Found by:** [the test of the stated limits](../../../docs/internals/testing.md#stated-limits), on real processes with the default of 512 MiB.
 - **Test:** `TestLargestRequestsStayWithinMemoryLimit`, `TestLongestQueriesStayWithinMemoryLimitOnEveryRoute`, `TestLargestRowsStayWithinMemoryLimit`, `TestQueueIsBoundedByThePlansOfItsPages`,
-  `TestExpressionIsSharedOnlyWhileItIsInUse`.
+  `TestExpressionIsSharedOnlyWhileItIsInUse`, `TestLongQueryWaitsForTheCollectorAboveTheMemoryLimit`.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A node took 1.5 GiB just after its start, if the first row of each source had 1 MiB. | The health probes had no account. | Four probes at a time may hold more than 64 KiB. |
 | 10,000 words over sources whose text fields differ need 12 GiB. | Each set of fields binds the query, with no lease. Counts, exports and explanations also planned outside the bound on planning. | A long query takes a lease of its own before it is bound. A new one above 40% of `memory_limit` is refused with its size. |
+| On a busy machine, a report of 145 words over 1,000 such sources took 524 MiB. | Its filters were bound and compiled faster than the collector freed their garbage. | Both steps wait for the collector above the runtime's limit. |
 | 1,024 expressions of 2,000 instructions stayed in memory, at 190 KB each. | The cache held them after their requests. | The cache holds weak pointers, and the query's lease covers them. |
 | 2,048 terms for one person took 33 s to plan. | Each term parsed the person's identifiers again. | One binding parses each identifier once. |
 | A report took a node with `peers` to 1.8 GiB, and a long query took the owner to 529 MiB. | Each read carried, decoded and compiled its own copy of the filter. | A source without `limits` is read directly. For the others the copies in flight are bounded, and the owner shares one matcher. |

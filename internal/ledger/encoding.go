@@ -18,8 +18,6 @@ import (
 const (
 	formatLine = "fedsearch-ledger/1\n"
 	entryBytes = 24
-	// maxHeaderBytes bounds the memory that a damaged file can claim.
-	maxHeaderBytes = 4 << 20
 )
 
 // The errors of Read.
@@ -77,7 +75,7 @@ func (l *Ledger) Write(writer io.Writer, metadata any) (err error) {
 
 // Read returns the ledger that Write has stored, and decodes its metadata.
 func Read(reader io.Reader, metadata any) (*Ledger, error) {
-	buffered, digest := bufio.NewReaderSize(reader, maxHeaderBytes), sha256.New()
+	buffered, digest := bufio.NewReader(reader), sha256.New()
 	hashed := io.TeeReader(buffered, digest)
 	if start, err := io.ReadAll(io.LimitReader(hashed, int64(len(formatLine)))); err != nil {
 		return nil, err
@@ -85,7 +83,7 @@ func Read(reader io.Reader, metadata any) (*Ledger, error) {
 		return nil, ErrFormat
 	}
 	var header storedHeader
-	line, err := buffered.ReadSlice('\n')
+	line, err := buffered.ReadBytes('\n')
 	if err != nil || json.Unmarshal(line, &header) != nil || len(header.Salt) != saltBytes {
 		return nil, errors.Join(fmt.Errorf("%w: its header is unreadable", ErrDamaged), err)
 	}

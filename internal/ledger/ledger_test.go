@@ -163,6 +163,17 @@ func TestReadRefusesEveryChangedOrCutByte(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 }
 
+// The metadata of an unfinished pass has the filter of each source.
+func TestLedgerWithLongMetadataIsRead(t *testing.T) {
+	expected := string(bytes.Repeat([]byte("a"), 5<<20))
+	var stored bytes.Buffer
+	require.NoError(t, New().Write(&stored, expected))
+	var actual string
+	_, err := Read(&stored, &actual)
+	require.NoError(t, err)
+	assert.Equal(t, len(expected), len(actual))
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add(encodeSample(f))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -75,9 +75,33 @@ func TestFrontierHoldsThePositionOfEveryScannedSource(t *testing.T) {
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, fitted.boundsWidth, fitted.frontier.measureBounds(state, minBoundWidth), "%d sources", scannedCount)
 			for index := range scannedCount {
-				hasPosition := fitted.frontier.roles[index] == roleOwn || fitted.frontier.scanForms[index] >= formGapUnread
-				require.True(t, hasPosition, "source %d of %d has only a key", index, scannedCount)
+				expectedForms := []scanForm{formGapUnread, formGapPassed}
+				if state.Sources[index].Bound == iterator.LastKey {
+					expectedForms = []scanForm{formRestart}
+				}
+				if fitted.frontier.roles[index] != roleOwn {
+					require.Contains(t, expectedForms, fitted.frontier.scanForms[index], "source %d of %d", index, scannedCount)
+				}
 			}
 		}
+	}
+}
+
+func TestFrontierOfAShortQueryKeepsTheContinuationOfEveryScannedSource(t *testing.T) {
+	for _, scannedCount := range []int{1, 30, 70} {
+		random := rand.New(rand.NewPCG(uint64(scannedCount), 0))
+		inputs, directory := newScannedDirectory(t, scannedCount)
+		walkPlan, err := plan.Build("tag:"+generateText(random, letters, 200), api.OrderOldest, inputs)
+		require.NoError(t, err)
+		created, err := New(walkPlan, api.MaxPageSize, directory)
+		require.NoError(t, err)
+		state := generateWorstState(random, created.Plan)
+		state.Turn, state.Watermark.Key = 0, iterator.NewKey(0)
+		for index := scannedCount; index < len(state.Sources); index++ {
+			state.Sources[index] = merge.SourceState{Bound: iterator.NewKey(1 + random.Int64N(1<<50)), HasHead: true}
+		}
+		fitted, err := created.fit(nil, state)
+		require.NoError(t, err)
+		require.Len(t, fitted.frontier.listSources(roleOwn), scannedCount)
 	}
 }

@@ -85,8 +85,12 @@ func TestGatewayRefusesPagesThatQueueForASaturatedSource(t *testing.T) {
 		select {
 		case reply := <-replies:
 			frames := readFrames(t, body, bytes.NewReader(reply))
-			if failure := frames[len(frames)-1].End.Failure; failure != nil && failure.ToError().IsGatewaySaturation() {
-				return
+			if failure := frames[len(frames)-1].End.Failure; failure != nil {
+				// The first failures are the timeouts in the queue, from which the gateway infers the saturation.
+				require.Equal(t, api.SourceRateLimited, failure.ToError().Code, failure.Detail)
+				if failure.ToError().IsGatewaySaturation() {
+					return
+				}
 			}
 		case <-ctx.Done():
 			require.FailNow(t, "no page was refused")

@@ -171,7 +171,7 @@ func TestLedgerWithLongMetadataIsRead(t *testing.T) {
 	var actual string
 	_, err := Read(&stored, &actual)
 	require.NoError(t, err)
-	assert.Equal(t, len(expected), len(actual))
+	assert.Len(t, actual, len(expected))
 }
 
 func FuzzRead(f *testing.F) {

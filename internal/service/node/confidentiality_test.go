@@ -109,6 +109,16 @@ func TestAuditLogHoldsNoIDOfAQuery(t *testing.T) {
 	}
 }
 
+func TestRefusedTermReportIsAuditedWithABoundedListOfItsTerms(t *testing.T) {
+	t.Parallel()
+	node := newProcess(t, authNone+"audit_log: audit.log\nsources:\n"+startMockSource(t, 10).formatEntry("mail")).start()
+	terms := []string{"kickback", `id:"hr/Dana Weiss.txt"`, "(" + strings.Repeat("a", 20<<10), "bribe"}
+	assert.Equal(t, http.StatusBadRequest, node.mustSend("/v1/count", api.SearchRequest{Query: "*", Terms: terms}).status)
+	events := node.listAuditEvents()
+	require.Len(t, events, 1)
+	assert.Equal(t, []string{"kickback", audit.HashQueryIDs(terms[1])}, events[0].Terms)
+}
+
 func TestRemovedSourceIsNotServedBecauseAGrantStillExcludesIt(t *testing.T) {
 	t.Parallel()
 	provider, source := authtest.StartProvider(t), startMockSource(t, 10)

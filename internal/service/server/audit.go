@@ -86,7 +86,7 @@ func (x *exchange) auditRefusal() {
 	case x.backend.AuditLog == nil:
 		return
 	case x.searchRequest != nil:
-		event.Query = x.searchRequest.Query
+		event.Query, event.Terms = x.searchRequest.Query, x.searchRequest.Terms
 	case x.recordRequest != nil:
 		event.Sources = []string{x.recordRequest.Source}
 		event.RecordIDDigest = audit.HashRecordID(x.recordRequest.ID)
@@ -109,6 +109,17 @@ func (x *exchange) writeRefusal(event *audit.Event) {
 	}
 }
 
+// truncateTerms returns the first terms whose bytes, with one separator each, total at most maxAuditedQueryLength.
+func truncateTerms(terms []string) []string {
+	byteCount := 0
+	for index, term := range terms {
+		if byteCount += len(term) + 1; byteCount > maxAuditedQueryLength {
+			return terms[:index]
+		}
+	}
+	return terms
+}
+
 func (x *exchange) writeAuditEvent(event *audit.Event) error {
 	event.Time, event.RequestID, event.Action = time.Now().UTC(), x.requestID, x.route.name
 	event.Query, event.Terms = audit.HashQueryIDs(event.Query), slices.Clone(event.Terms)
@@ -117,6 +128,7 @@ func (x *exchange) writeAuditEvent(event *audit.Event) error {
 	}
 	if event.Outcome != audit.OutcomeServed {
 		event.Query = fmt.Sprintf("%.*s", maxAuditedQueryLength, event.Query)
+		event.Terms = truncateTerms(event.Terms)
 	}
 	event.User = x.identity.ID
 	event.UserName = x.identity.Name

@@ -12,6 +12,7 @@ import (
 	"github.com/fedsearch/fedsearch/api"
 	"github.com/fedsearch/fedsearch/internal/engine"
 	"github.com/fedsearch/fedsearch/internal/source"
+	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -60,4 +61,17 @@ func TestReferenceToReplacedFolderOpensNoOtherMessage(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, newMessage, original, path)
 	}
+}
+
+func TestLinkWithoutAUIDValidityOpensNoOtherMessage(t *testing.T) {
+	knownbug.Run(t, "the link opens another message", func(t *testing.T) {
+		const oldMessage, newMessage = "Subject: old\r\n\r\nold\r\n", "Subject: new\r\n\r\nnew\r\n"
+		server := testserver.StartDovecot(t)
+		node := newEngine(t, server.CreateMailbox(t, "A", []string{oldMessage}))
+		row := fetchPage(t, node, api.SearchRequest{Query: "*"}).Rows[0]
+		require.NoError(t, server.Connect(t).Rename("A", "Damaged", nil).Wait())
+		server.CreateMailbox(t, "A", []string{newMessage})
+		original, _ := downloadReference(t, node, api.RecordReference{Source: row.Source, ID: row.ID})
+		assert.NotEqual(t, newMessage, original, "the link opens another message")
+	})
 }

@@ -83,7 +83,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K56 | An index with a read block behind an alias without a wildcard refuses the whole source. | [Fixed](bugs/opensearch/read-block-behind-an-alias.md), except with `search_routing`, or with a filter beside other names. |
 | K57 | A list of numbers is up to 150 times slower than words on OpenSearch, and can time out. | [A request is three times as fast, and the list still selects most documents.](bugs/opensearch/opensearch-lists-time-out.md) |
 | K58 | With several hosts in a `dsn`, a failover to a lagging standby omits rows with no sign, unless `target_session_attrs=primary` is set. MySQL lists hosts in the same way. | A standby with a slow or silently broken link, and a MySQL replica without `read_only`, are not noticed. |
-| K59 | A database pool whose connections are all dead and busy waits for their timeouts. A host that accepts logins and hangs on queries is not passed over. | [Such a host is passed over](bugs/postgres/host-that-hangs-on-queries.md). A request on a dead connection still waits for its timeout. |
+| K59 | A database pool whose connections are all dead and busy waits for their timeouts. A host that accepts logins and hangs on queries is not passed over. | [Such a host is passed over](bugs/postgres/host-that-hangs-on-queries.md), but if only its table hangs, only for another PostgreSQL primary. A request on a dead connection still waits for its timeout. |
 | K62 | A false `pushdown`, `null_keys`, order, `response.max_results` or `credentials_check` loses rows with no sign. `check` tests only a sample, and a catch-up misses the rows of a false `pushdown` too. | No fix exists, or an attempt failed. |
 | K63 | A pushed text misses a word with markup, a soft hyphen, a zero-width character, a CJK line break or a Turkish i. | No fix exists, or an attempt failed. |
 | K64 | A pushed keyword misses an address inside `Name <address>` or a list. | No fix exists, or an attempt failed. |

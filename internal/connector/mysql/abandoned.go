@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"regexp"
-	"strconv"
 	"sync"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 // The server continues a statement whose client has closed the connection, and counts its thread against max_connections. So the
 // next login of the same user ends those threads, which needs no privilege and no further connection. It finds them by a marker in
 // the text of the statement, because a connection id may belong to another client after a restart or behind a load balancer.
+// The marker also names its connection, because another client may quote it, as in an EXPLAIN of a slow statement.
 
 const (
 	// maxCleanupWait bounds the wait of a login for another that ends the abandoned statements, whose connection may be dead.
@@ -24,9 +24,11 @@ const (
 	errorUnknownThread = 1094
 )
 
-var markerPattern = regexp.MustCompile(`/\* fedsearch \w+ \*/`)
+var markerPattern = regexp.MustCompile(`/\* fedsearch \w+ (\d+) \*/`)
 
-func generateMarker() string { return "/* fedsearch " + rand.Text() + " */" }
+func generateMarker(connectionID string) string {
+	return "/* fedsearch " + rand.Text() + " " + connectionID + " */"
+}
 
 // abandonedStatements holds the statements of one user that may still run on one server. It is safe for concurrent use.
 type abandonedStatements struct {
@@ -99,9 +101,9 @@ func (s *session) killMarkedThreads(ctx context.Context, endTimeByMarker map[str
 		if len(values) <= statementIndex || string(values[commandIndex]) == "Killed" {
 			return nil
 		}
-		_, isAbandoned := endTimeByMarker[string(markerPattern.Find(values[statementIndex]))]
-		if id, err := strconv.ParseUint(string(values[idIndex]), 10, 64); isAbandoned && err == nil {
-			statements += "; KILL " + strconv.FormatUint(id, 10)
+		match := markerPattern.FindStringSubmatch(string(values[statementIndex]))
+		if match != nil && match[1] == string(values[idIndex]) && !endTimeByMarker[match[0]].IsZero() {
+			statements += "; KILL " + match[1]
 		}
 		return nil
 	}, func(int) {})

@@ -126,3 +126,26 @@ func TestDemotedFirstHostIsNotRead(t *testing.T) {
 	second.StopServer()
 	requireRefusal(open())
 }
+
+func TestStatementThatQuotesAMarkerIsNotEnded(t *testing.T) {
+	t.Parallel()
+	f := fixture{testserver.StartMariaDB(t)}
+	f.Execute(t, "CREATE TABLE cases (id int PRIMARY KEY); INSERT INTO cases VALUES (1)")
+	opened := f.newSubject(t, "cases", "").OpenConnector(t).(*connector)
+	locker, err := f.Database.Conn(t.Context())
+	require.NoError(t, err)
+	defer locker.Close()
+	_, err = locker.ExecContext(t.Context(), "DO GET_LOCK('gate', 0)")
+	require.NoError(t, err)
+	marker, result := generateMarker("0"), make(chan error, 1)
+	go func() {
+		_, err := f.Database.ExecContext(t.Context(), "DO '"+marker+"', GET_LOCK('gate', 600)")
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return f.countThreads(t, "STATE = 'User lock'") == 1 }, time.Minute, 10*time.Millisecond)
+	opened.getAbandonedStatements(opened.address.servers[0]).addStatement(marker, time.Hour)
+	assert.Len(t, conformance.ReadRows(t, opened, source.PageRequest{}), 1)
+	_, err = locker.ExecContext(t.Context(), "DO RELEASE_LOCK('gate')")
+	require.NoError(t, err)
+	assert.NoError(t, <-result)
+}

@@ -31,6 +31,8 @@ type handshakeLimiter struct {
 	failureCount        int
 	faultTime, nextTime time.Time
 	lastFailure         error
+	// hasTriedByUser holds the users with a handshake since the last login. Any other may try at once, since a fault can lie in an account.
+	hasTriedByUser map[string]bool
 	// cancelAbandoned ends the latest handshake whose caller has left, or is nil. That one continues, so that a server that resumes
 	// resets its count and ends the interval at once.
 	cancelAbandoned context.CancelFunc
@@ -38,6 +40,7 @@ type handshakeLimiter struct {
 
 // handshake is one attempt to log in.
 type handshake struct {
+	user string
 	// run returns once the login has ended or ctx is done. isUnfinished is true if the server counts err against the client.
 	run func(ctx context.Context) (isUnfinished bool, err error)
 	// hasSocket reports whether run has reached the server. It is called concurrently with run.
@@ -47,7 +50,7 @@ type handshake struct {
 }
 
 func newHandshakeLimiter() *handshakeLimiter {
-	return &handshakeLimiter{slots: make(chan struct{}, maxConcurrentHandshakes)}
+	return &handshakeLimiter{slots: make(chan struct{}, maxConcurrentHandshakes), hasTriedByUser: map[string]bool{}}
 }
 
 // runHandshake runs attempt, or returns the last failure if the next handshake is not due.
@@ -58,7 +61,7 @@ func (l *handshakeLimiter) runHandshake(ctx context.Context, attempt handshake) 
 	case <-ctx.Done():
 		return network.ClassifyError(ctx.Err())
 	}
-	if err := l.admitHandshake(); err != nil {
+	if err := l.admitHandshake(attempt.user); err != nil {
 		return err
 	}
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -100,10 +103,12 @@ func (l *handshakeLimiter) runHandshake(ctx context.Context, attempt handshake) 
 	return timeoutErr
 }
 
-func (l *handshakeLimiter) admitHandshake() error {
+func (l *handshakeLimiter) admitHandshake(user string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.failureCount < maxUnpacedFailures {
+	hasTried := l.hasTriedByUser[user]
+	l.hasTriedByUser[user] = true
+	if !hasTried || l.failureCount < maxUnpacedFailures {
 		return nil
 	}
 	if time.Now().Before(l.nextTime) {
@@ -119,6 +124,7 @@ func (l *handshakeLimiter) recordResult(isUnfinished bool, err error) {
 	switch {
 	case err == nil:
 		l.failureCount, l.nextTime = 0, time.Time{}
+		clear(l.hasTriedByUser)
 	case !isUnfinished:
 		l.nextTime = time.Time{}
 	default:

@@ -78,3 +78,26 @@ func TestOnlyFailuresThatTheServerCountsDelayTheNextHandshake(t *testing.T) {
 		})
 	}
 }
+
+func TestFailuresOfOneUserDoNotDelayAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, attemptCount := newHandshakeLimiter(), 0
+		logIn := func(user string, err error) error {
+			attempt := newFakeHandshake(func(context.Context) (bool, error) {
+				attemptCount++
+				return err != nil, err
+			})
+			attempt.user = user
+			return limiter.runHandshake(t.Context(), attempt)
+		}
+		for range 3 {
+			attemptCount = 0
+			for range defaultMaxConnectErrors {
+				require.Error(t, logIn("first", assert.AnError))
+				require.Error(t, logIn("second", assert.AnError))
+			}
+			assert.Less(t, attemptCount, 2*maxUnpacedFailures)
+			assert.NoError(t, logIn("healthy", nil))
+		}
+	})
+}

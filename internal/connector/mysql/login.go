@@ -28,7 +28,7 @@ sql_select_limit = 18446744073709551615, sql_big_selects = 1, sql_auto_is_null =
 max_sort_length = %d, sort_buffer_size = CAST(GREATEST(@@sort_buffer_size, %d) AS UNSIGNED), lock_wait_timeout = %.0f
 /*M! , default_regex_flags = '', max_error_count = 1024, max_recursive_iterations = 4294967295, max_statement_time = %.3f */
 /*!80000 , cte_max_recursion_depth = 4294967295, max_execution_time = %d */;
-SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT VERSION(), @@global.read_only, @@max_error_count`
+SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT VERSION(), @@global.read_only, @@max_error_count, CONNECTION_ID()`
 
 // replicaCheckInterval bounds the time for which a list of replicas is read after one of them was promoted.
 const replicaCheckInterval = 10 * time.Second
@@ -83,8 +83,9 @@ func (c *connector) openSession(ctx context.Context) (*session, error) {
 				replicaErr = errReadOnlyHost
 			}
 		}
-		// A dsn that lists only replicas means to read one. A host that did not answer may be the primary.
-		if lastErr != nil || c.hasSeenWritableHost.Load() {
+		// A dsn that lists only replicas means to read one. A host that has never answered may be the primary.
+		wasListOfReplicas := firstReplica != nil && c.replicaCheckTime.Load() != nil && ctx.Err() == nil
+		if lastErr != nil && !wasListOfReplicas || c.hasSeenWritableHost.Load() {
 			return nil, cmp.Or(replicaErr, lastErr)
 		}
 		firstReplica.isListedReplica = true
@@ -93,7 +94,7 @@ func (c *connector) openSession(ctx context.Context) (*session, error) {
 	})
 }
 
-// checkListedReplicas fails unless every host in dsn was read-only within replicaCheckInterval.
+// checkListedReplicas fails unless every host in dsn that answers was read-only within replicaCheckInterval.
 func (c *connector) checkListedReplicas(ctx context.Context) error {
 	if time.Since(*c.replicaCheckTime.Load()) >= replicaCheckInterval {
 		s, err := c.openSession(ctx)
@@ -120,7 +121,7 @@ func requireWritable(values [][]byte) error {
 
 // logIn is bounded by timeout, unless that is zero.
 func (c *connector) logIn(ctx context.Context, target server, timeout time.Duration, dial connpool.DialFunction) (*session, error) {
-	s := &session{connector: c, hostPort: target.hostPort, marker: generateMarker(), abandoned: c.getAbandonedStatements(target)}
+	s := &session{connector: c, hostPort: target.hostPort, abandoned: c.getAbandonedStatements(target)}
 	defer s.abandoned.acquireCleanup(ctx)()
 	if timeout > 0 {
 		var cancel context.CancelFunc
@@ -134,6 +135,7 @@ func (c *connector) logIn(ctx context.Context, target server, timeout time.Durat
 	readServer := func(values [][]byte) error {
 		s.isMariaDB, s.wasReadOnly = strings.Contains(string(values[0]), "MariaDB"), isReadOnly(values[1])
 		s.maxWarningCount, _ = strconv.Atoi(string(values[2])) // With 0, every reply may hide a warning.
+		s.marker = generateMarker(string(values[3]))
 		return nil
 	}
 	// No byte arrives during a wait for a lock, so its caller has left after the source's timeout.
@@ -159,7 +161,7 @@ func (s *session) buildHandshake(dialContext context.Context, target server, dia
 		hasSocket.Store(err == nil)
 		return monitoredSocket{socket, s}, err
 	}
-	return handshake{hasSocket: hasSocket.Load, discard: s.Close, run: func(ctx context.Context) (bool, error) {
+	return handshake{user: account.user, hasSocket: hasSocket.Load, discard: s.Close, run: func(ctx context.Context) (bool, error) {
 		opener, err := mysqldriver.NewConnector(settings)
 		if err == nil {
 			s.connection, err = opener.Connect(ctx)

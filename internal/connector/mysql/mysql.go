@@ -40,7 +40,7 @@ type connector struct {
 	maxWindowRowCount int
 	pool              *connpool.Pool[*session]
 	// hasSeenWritableHost is true once a host was writable, after which none that is read-only is read. Until then, replicaCheckTime
-	// is when all were last found read-only.
+	// is when all that answered were last found read-only. It is nil until all have answered so at once.
 	hasSeenWritableHost atomic.Bool
 	replicaCheckTime    atomic.Pointer[time.Time]
 }

@@ -27,7 +27,7 @@ type session struct {
 	connection driver.Conn
 	connector  *connector
 	hostPort   string
-	// marker precedes each statement that can take long, and abandoned receives it if the caller of one leaves.
+	// marker precedes each statement that can take long, and abandoned receives it if the caller of one leaves. It is "" during the login.
 	marker    string
 	abandoned *abandonedStatements
 	// wasReadOnly is the server's state at the login. isListedReplica is true if every host in dsn was read-only then.
@@ -83,7 +83,7 @@ func (s *session) execute(ctx context.Context, statements string, readers ...row
 	defer func() {
 		if err != nil && ctx.Err() != nil {
 			s.abandoned.addStatement(s.marker, s.connector.timeout)
-			err = cmp.Or(s.connector.hosts.EjectIfSilent(s.hostPort, *s.progressTime.Load()), err)
+			err = cmp.Or(s.connector.hosts.RecordSilence(s.hostPort, *s.progressTime.Load()), err)
 		}
 	}()
 	s.monitor.Store(new(source.GetMonitor(ctx)))

@@ -5,7 +5,11 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -110,4 +114,60 @@ func TestHostThatAcceptsLoginsAndAnswersNoQueryIsPassedOver(t *testing.T) {
 		return err == nil && len(rows) == 1
 	}, 30*time.Second, 10*time.Millisecond)
 	waitForCondition(t, hung, "NOT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
+}
+
+func TestSlowQueryDoesNotMoveToAReplica(t *testing.T) {
+	t.Parallel()
+	primary, subscriber := testserver.StartPostgres(t), testserver.StartPostgres(t)
+	primary.Execute(t, `CREATE USER reader; CREATE TABLE delay AS SELECT 600 AS seconds; CREATE VIEW cases AS
+		SELECT 1 + pg_is_in_recovery()::int AS id FROM delay, pg_sleep(CASE WHEN pg_is_in_recovery() THEN 0 ELSE seconds END); GRANT SELECT ON cases TO reader`)
+	subscriber.Execute(t, createCases+"; UPDATE cases SET id = 2; CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION feed WITH (connect = false)")
+	standby := primary.StartStandby(t)
+	waitForCondition(t, standby, "status = 'streaming' FROM pg_stat_wal_receiver")
+	const entry = "{name: test, type: postgres, dsn: 'postgres://reader@%s,%s/postgres?connect_timeout=25%s', table: cases, id_column: id}"
+	var connectors []source.Connector
+	for _, each := range [][2]string{{standby.Address(), ""}, {standby.Address(), "&target_session_attrs=any"}, {subscriber.Address(), ""}} {
+		subject := conformance.NewSubject(t, Open, fmt.Sprintf(entry, primary.Address(), each[0], each[1]))
+		opened, err := Open(subject.Settings, source.Environment{FleetSize: 1, Timeout: time.Hour})
+		require.NoError(t, err)
+		defer opened.Close()
+		opened.(*connector).hosts.SourceTimeout = time.Millisecond
+		connectors = append(connectors, opened)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, opened := range connectors {
+		go func() { _, _, _ = conformance.FetchRows(ctx, opened, source.PageRequest{}) }()
+	}
+	waitForCondition(t, primary, "count(*) = 3 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	cancel()
+	waitForCondition(t, primary, "count(*) = 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	primary.Execute(t, "UPDATE delay SET seconds = 0")
+	for index, opened := range connectors {
+		assert.Equal(t, []string{"1"}, conformance.ListIDs(conformance.ReadRows(t, opened, source.PageRequest{})), "connector %d", index)
+	}
+}
+
+func TestStandbyIsLeftOnceThePrimaryAnswers(t *testing.T) {
+	t.Parallel()
+	primary := testserver.StartPostgres(t)
+	primary.Execute(t, "CREATE USER reader; CREATE VIEW cases AS SELECT 1 + pg_is_in_recovery()::int AS id; GRANT SELECT ON cases TO reader")
+	standby := primary.StartStandby(t)
+	waitForCondition(t, standby, "status = 'streaming' FROM pg_stat_wal_receiver")
+	opened := newCasesSubject(t, primary.Address(), standby.Address()).OpenConnector(t).(*connector)
+	var isPrimaryReachable atomic.Bool
+	dial := opened.hosts.Dial
+	opened.hosts.Dial = func(ctx context.Context, networkName, address string) (net.Conn, error) {
+		if address == primary.Address() && !isPrimaryReachable.Load() {
+			return nil, syscall.ECONNREFUSED
+		}
+		return dial(ctx, networkName, address)
+	}
+	require.Equal(t, []string{"2"}, conformance.ListIDs(conformance.ReadRows(t, opened, source.PageRequest{})))
+	isPrimaryReachable.Store(true)
+	opened.pool.VisitIdle(func(idle *connection) { idle.loginTime = idle.loginTime.Add(-primaryProbeInterval) })
+	require.Eventually(t, func() bool {
+		rows, _, err := conformance.FetchRows(t.Context(), opened, source.PageRequest{})
+		return err == nil && slices.Equal(conformance.ListIDs(rows), []string{"1"})
+	}, time.Minute, 50*time.Millisecond)
 }

@@ -23,6 +23,8 @@ const (
 		extract(epoch FROM pg_postmaster_start_time())`
 	selectTimeline = `SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)`
 	selectSystemID = `SELECT system_identifier FROM pg_control_system()`
+	// selectSubscriptionCount is not 0 on a logical replica, which is no standby and may yet lack rows.
+	selectSubscriptionCount = `SELECT count(*) FROM pg_stat_subscription`
 	// timelineCheckInterval is the time for which a primary that has not restarted is not compared with the later hosts again.
 	timelineCheckInterval = time.Minute
 )
@@ -52,7 +54,7 @@ type hostDialer struct {
 
 // logIn connects to the first host of connectionConfig that accepts.
 func (d hostDialer) logIn(ctx context.Context, connectionConfig *pgconn.Config) (_ *connection, err error) {
-	opened := &connection{connector: d.connector, pipeline: pipeline{settingByName: map[string]string{}}}
+	opened := &connection{connector: d.connector, loginTime: time.Now(), pipeline: pipeline{settingByName: map[string]string{}}}
 	hostConfig := *connectionConfig
 	hostConfig.ConnectTimeout = cmp.Or(connectionConfig.ConnectTimeout, d.hostTimeout)
 	hostConfig.DialFunc = func(ctx context.Context, networkName, address string) (net.Conn, error) {
@@ -110,11 +112,7 @@ func (d hostDialer) selectHost(ctx context.Context, hostConfigs []*pgconn.Config
 		case opened.role.isStandby:
 			standbys = append(standbys, opened)
 		default:
-			if err := d.checkTimeline(ctx, opened, hostConfigs[index+1:]); err != nil {
-				opened.Close()
-				return nil, err
-			}
-			return opened, nil
+			return d.selectPrimary(ctx, opened, hostConfigs[index+1:])
 		}
 	}
 	if index := slices.IndexFunc(standbys, func(standby *connection) bool { return standby.isCurrentStandby(ctx) }); index >= 0 {
@@ -126,26 +124,40 @@ func (d hostDialer) selectHost(ctx context.Context, hostConfigs []*pgconn.Config
 	return nil, err
 }
 
-// checkTimeline fails if one of laterConfigs is a primary of the same cluster on another timeline, as after a former primary has restarted.
-func (d hostDialer) checkTimeline(ctx context.Context, primary *connection, laterConfigs []*pgconn.Config) error {
-	current := &timelineCheck{address: *primary.address.Load(), startTime: primary.role.startTime, checkTime: time.Now()}
+// selectPrimary returns first, or a later primary if first has left a query unanswered, and closes the others. It fails if one of
+// laterConfigs is a primary of the same cluster on another timeline, as after a former primary has restarted.
+func (d hostDialer) selectPrimary(ctx context.Context, first *connection, laterConfigs []*pgconn.Config) (*connection, error) {
+	current := &timelineCheck{address: *first.address.Load(), startTime: first.role.startTime, checkTime: time.Now()}
 	if last := d.timelineCheck.Load(); last != nil && last.address == current.address && last.startTime == current.startTime &&
-		time.Since(last.checkTime) < timelineCheckInterval {
-		return nil
+		time.Since(last.checkTime) < timelineCheckInterval && !d.hosts.WasSilent(current.address) {
+		return first, nil
 	}
+	selected := first
 	for _, laterConfig := range laterConfigs {
 		other, err := d.logIn(ctx, laterConfig)
 		if err != nil {
 			continue
 		}
-		isConflict := !other.role.isStandby && d.hasOtherValue(ctx, primary, other, selectTimeline) && !d.hasOtherValue(ctx, primary, other, selectSystemID)
-		other.Close()
-		if isConflict {
-			return errTwoPrimaries
+		switch {
+		case other.role.isStandby:
+		case d.hasOtherValue(ctx, selected, other, selectTimeline) && !d.hasOtherValue(ctx, selected, other, selectSystemID):
+			selected.Close()
+			other.Close()
+			return nil, errTwoPrimaries
+		case d.hosts.WasSilent(*selected.address.Load()) && !d.hosts.WasSilent(*other.address.Load()) && d.hasNoSubscription(ctx, other):
+			selected, other = other, selected
 		}
+		other.Close()
 	}
 	d.timelineCheck.Store(current)
-	return nil
+	return selected, nil
+}
+
+func (d hostDialer) hasNoSubscription(ctx context.Context, primary *connection) bool {
+	ctx, cancel := context.WithTimeout(ctx, d.hostTimeout)
+	defer cancel()
+	values, err := selectRow(ctx, primary.driver, selectSubscriptionCount, 1)
+	return err == nil && values[0] == "0"
 }
 
 // hasOtherValue reports whether both servers answer the statement text, with different values. A managed service may refuse it.

@@ -52,6 +52,7 @@ type connector struct {
 	// checksStandby is true if verifyStandby precedes the statements of every request.
 	checksStandby bool
 	timelineCheck atomic.Pointer[timelineCheck]
+	primaryProbe  *primaryProbe
 	// receiverByAddress holds the last receiverSighting of each standby.
 	receiverByAddress sync.Map
 	// changeCount counts the statements that have found the table changed.
@@ -115,6 +116,7 @@ func Open(settings *config.Source, environment source.Environment) (source.Conne
 	if settings.Limits.MaxConcurrency == 0 {
 		size.AccountKey = c.accountKey
 	}
+	c.primaryProbe = newPrimaryProbe(func(ctx context.Context) (*connection, error) { return c.connectToHost(ctx, connectionConfig) })
 	c.pool, err = connpool.New(connpool.DivideSize(size, settings, environment),
 		func(ctx context.Context) (*connection, error) { return c.openConnection(ctx, connectionConfig) })
 	return c, err
@@ -130,6 +132,7 @@ func (c *connector) KeepWarm(ctx context.Context) { c.pool.KeepWarm(ctx) }
 
 func (c *connector) Close() error {
 	c.pool.Close()
+	c.primaryProbe.close()
 	return nil
 }
 

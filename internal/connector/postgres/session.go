@@ -52,6 +52,8 @@ type connection struct {
 	// address is that of the socket. role is set only if the connector checks standbys.
 	address atomic.Pointer[string]
 	role    role
+	// loginTime is when its login started.
+	loginTime time.Time
 }
 
 // session is one operation's use of a connection. Its table changes only when the session describes it again, so each of its
@@ -61,14 +63,18 @@ type session struct {
 	table *table
 }
 
-func (c *connector) openConnection(ctx context.Context, connectionConfig *pgconn.Config) (*connection, error) {
-	opened, err := connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (*connection, error) {
+func (c *connector) connectToHost(ctx context.Context, connectionConfig *pgconn.Config) (*connection, error) {
+	return connpool.Connect(c.hosts, func(hostTimeout time.Duration, dial connpool.DialFunction) (*connection, error) {
 		dialer := hostDialer{connector: c, hostTimeout: hostTimeout, dial: dial}
 		if c.checksStandby {
 			return dialer.selectHost(ctx, splitHosts(connectionConfig))
 		}
 		return dialer.logIn(ctx, connectionConfig)
 	})
+}
+
+func (c *connector) openConnection(ctx context.Context, connectionConfig *pgconn.Config) (*connection, error) {
+	opened, err := c.connectToHost(ctx, connectionConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +133,9 @@ func (s *session) getClientEncoding() string {
 // execute runs statements in one round trip, and calls readRow with the binary values of each row. The statements are
 // unnamed, so each is planned for its parameters. After an error the connection must take no new session.
 func (s *session) execute(ctx context.Context, readRow func(values [][]byte) error, statements ...statement) error {
+	if s.role.isStandby && s.connector.primaryProbe.hasFoundPrimary(s.loginTime) {
+		return errPrimaryAnswers
+	}
 	request, err := s.encodeTransaction(statements)
 	if err != nil {
 		return classifyError(err)
@@ -144,7 +153,7 @@ func (s *session) execute(ctx context.Context, readRow func(values [][]byte) err
 		return readRow(values)
 	})
 	if err != nil && ctx.Err() != nil {
-		return cmp.Or(s.connector.hosts.EjectIfSilent(*s.address.Load(), *s.progressTime.Load()), err)
+		return cmp.Or(s.connector.hosts.RecordSilence(*s.address.Load(), *s.progressTime.Load()), err)
 	}
 	return err
 }

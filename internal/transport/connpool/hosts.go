@@ -30,6 +30,8 @@ type Hosts struct {
 
 	mutex                 sync.Mutex
 	ejectionTimeByAddress map[string]time.Time
+	// silenceTimeByAddress holds when each host last left a request unanswered.
+	silenceTimeByAddress sync.Map
 }
 
 // Connect calls connect, which tries the hosts in order. It bounds the login at each by hostTimeout, unless that is zero, and opens
@@ -55,24 +57,21 @@ func Connect[C any](hosts *Hosts, connect func(hostTimeout time.Duration, dial D
 // errSilentHost makes a pool replace all of its connections, although the operation that returns it was interrupted.
 var errSilentHost = source.Errorf(api.SourceUnreachable, "a host left a request unanswered")
 
-// EjectIfSilent is called when a request on a connection to address is interrupted. If the host has sent nothing for SourceTimeout since
-// progressTime and has an alternative, it is passed over as after a login that timed out, and the operation must return the error.
-func (h *Hosts) EjectIfSilent(address string, progressTime time.Time) error {
+// RecordSilence is called when a request on a connection to address is interrupted. If the host has sent nothing for SourceTimeout since
+// progressTime and has an alternative, the operation must return the error. The next login then shows whether the host hangs. It is not
+// ejected here, since the query may merely be slow, and the next host may lack rows.
+func (h *Hosts) RecordSilence(address string, progressTime time.Time) error {
 	if h.Count == 1 || time.Since(progressTime) < h.SourceTimeout {
 		return nil
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.ejectHost(address)
+	h.silenceTimeByAddress.Store(address, time.Now())
 	return errSilentHost
 }
 
-// ejectHost is called with the mutex held.
-func (h *Hosts) ejectHost(address string) {
-	if h.ejectionTimeByAddress == nil {
-		h.ejectionTimeByAddress = map[string]time.Time{}
-	}
-	h.ejectionTimeByAddress[address] = time.Now()
+// WasSilent reports whether address has left a request unanswered within hostEjectionDuration.
+func (h *Hosts) WasSilent(address string) bool {
+	silenceTime, isKnown := h.silenceTimeByAddress.Load(address)
+	return isKnown && time.Since(silenceTime.(time.Time)) < hostEjectionDuration
 }
 
 // hostPass is one pass over the hosts. The mutex of Hosts guards it.
@@ -111,8 +110,11 @@ func (p *hostPass) startLogin(ctx context.Context, address string) (isEjected bo
 
 // endLogin ejects the host of the login in progress if its deadline has passed.
 func (p *hostPass) endLogin() {
-	if !p.deadline.IsZero() && !time.Now().Before(p.deadline) {
-		p.ejectHost(p.address)
+	if now := time.Now(); !p.deadline.IsZero() && !now.Before(p.deadline) {
+		if p.ejectionTimeByAddress == nil {
+			p.ejectionTimeByAddress = map[string]time.Time{}
+		}
+		p.ejectionTimeByAddress[p.address] = now
 		p.hasSilentHost = true
 	}
 	p.deadline = time.Time{}

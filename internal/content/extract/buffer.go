@@ -30,6 +30,8 @@ type textBuffer struct {
 	byteCount     int
 	lastByte      byte
 	lastCharacter rune
+	// cellAlternatives is apart from alternatives for dropCellAlternatives.
+	cellAlternatives []reading.Alternative
 	// hasOptionalBreak is true if the next text may start another word.
 	hasOptionalBreak, hasText bool
 }
@@ -76,6 +78,8 @@ type part struct {
 	// textMemoryBytes is what is charged for the buffers.
 	textMemoryBytes  int
 	encodedFileCount int
+	// cellAlternativeBytes is what is charged for the cellAlternatives of the buffers.
+	cellAlternativeBytes int
 	// hasUnlistedReadings is true if a text with the result of reading.Unlisted was written.
 	hasUnlistedReadings bool
 }
@@ -96,11 +100,14 @@ func (p *part) joinText() reading.Text {
 		}
 		first := strings.TrimLeft(buffer.chunks[0], " \n")
 		trimmedBytes := len(buffer.chunks[0]) - len(first)
-		for _, alternative := range buffer.alternatives {
-			// A limit may have cut the text of an alternative.
-			if alternative.IsValid(buffer.byteCount) {
-				alternative.Start, alternative.End = byteCount+max(0, alternative.Start-trimmedBytes), byteCount+max(0, alternative.End-trimmedBytes)
-				alternatives = append(alternatives, alternative)
+		alternatives = slices.Grow(alternatives, len(buffer.alternatives)+len(buffer.cellAlternatives))
+		for _, added := range [][]reading.Alternative{buffer.alternatives, buffer.cellAlternatives} {
+			for _, alternative := range added {
+				// A limit may have cut the text of an alternative.
+				if alternative.IsValid(buffer.byteCount) {
+					alternative.Start, alternative.End = byteCount+max(0, alternative.Start-trimmedBytes), byteCount+max(0, alternative.End-trimmedBytes)
+					alternatives = append(alternatives, alternative)
+				}
 			}
 		}
 		chunks, byteCount = append(append(chunks, first), buffer.chunks[1:]...), byteCount+buffer.byteCount-trimmedBytes
@@ -155,6 +162,9 @@ func (x *extraction) write(buffer *textBuffer, text string) error {
 	copyCount := 2
 	if previousBytes == 0 {
 		copyCount = 1
+	}
+	if copyCount*(previousBytes+len(text)) > x.remainingMemoryBytes+x.part.textMemoryBytes {
+		x.dropCellAlternatives()
 	}
 	maxBytes := max(0, min(x.remainingTextBytes, (x.remainingMemoryBytes+x.part.textMemoryBytes)/copyCount-previousBytes))
 	var cutErr error

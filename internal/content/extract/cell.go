@@ -36,8 +36,13 @@ func (x *extraction) writeNumberCell(stored string, format numberformat.Format, 
 	if err != nil {
 		return err
 	}
-	if ungrouped := removeGrouping(readings[0]); ungrouped != readings[0] && !isPlainAmount(readings[0]) && !slices.Contains(readings, ungrouped) {
+	switch ungrouped := removeGrouping(readings[0]); {
+	case slices.Contains(readings, ungrouped):
+	case !isPlainAmount(readings[0]):
 		readings = append(readings, ungrouped)
+	case !slices.ContainsFunc(readings, func(other string) bool { return trimSymbols(other) == trimSymbols(ungrouped) }):
+		// A word or a phrase ignores the grouping, but a wildcard or a regular expression does not.
+		return cmp.Or(x.writeCell(readings[0], readings[1:]...), x.writeNote(trimSymbols(ungrouped)))
 	}
 	return x.writeCell(readings[0], readings[1:]...)
 }
@@ -109,11 +114,23 @@ func (x *extraction) addCellReading(buffer *textBuffer, start int, displayed, ot
 	if err := x.charge(byteCount); err != nil {
 		return err
 	}
-	buffer.alternatives = append(buffer.alternatives, alternative)
+	buffer.cellAlternatives = append(buffer.cellAlternatives, alternative)
+	x.part.cellAlternativeBytes += byteCount
 	if startsWithNumber(displayed, other) {
 		return nil
 	}
 	return x.writeNote(other)
+}
+
+// dropCellAlternatives frees the memory of the alternatives of the cells in the open part, so that they displace none of its text.
+func (x *extraction) dropCellAlternatives() {
+	if x.part == nil || x.part.cellAlternativeBytes == 0 {
+		return
+	}
+	x.addReason(ReasonTooLarge)
+	x.refund(x.part.cellAlternativeBytes)
+	x.part.body.cellAlternatives, x.part.notes.cellAlternatives = nil, nil
+	x.part.cellAlternativeBytes, x.remainingCellAlternativeBytes = 0, 0
 }
 
 // startsWithNumber reports whether a search for number matches the first words of displayed, as 1250 does in $1,250.00.

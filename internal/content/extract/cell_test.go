@@ -88,7 +88,7 @@ func TestReadsAllCellsBeyondTheLimitOfAlternatives(t *testing.T) {
 		"xl/worksheets/sheet1.xml", strings.Repeat("<c><v>1234</v></c>", cellCount)+"<c><v>5678.125</v></c>")
 	result, _ := readWithinMemory(t, File{Name: "a", Content: content}, maxFileBytes)
 	assert.Equal(t, []string{"a: too large"}, result.UnsearchableParts)
-	assert.True(t, strings.HasSuffix(result.Texts[0].Text, "5,678.13\n\n\n1234\n5678.125"))
+	assert.True(t, strings.HasSuffix(result.Texts[0].Text, "5,678.13\n\n\n1234.00\n1234\n5678.125\n5678.13"))
 	assert.Empty(t, readContent(t, "a", content).UnsearchableParts)
 }
 

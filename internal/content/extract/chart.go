@@ -30,6 +30,8 @@ type chartHandler struct {
 	groupLabels chartLabels
 	// categories holds the numbers, mostly dates, that name the categories of any series.
 	categories []string
+	// valueBytes is what is reserved for the values and the categories.
+	valueBytes int
 	// cacheFormat is that of the cells that the open cache copies.
 	cacheFormat                                         numberformat.Format
 	isInSeries, isInLabels, isInCache, isInCategoryAxis bool
@@ -114,7 +116,7 @@ func (h *chartHandler) addText(text []byte) (err error) {
 			last := &h.series[len(h.series)-1]
 			last.values = append(last.values, value)
 		}
-		err = cmp.Or(h.x.reserve(styleBytes+len(value)), h.x.writeChartNumbers([]string{value}, h.cacheFormat, h.is1904))
+		err = cmp.Or(h.x.reserveChartValue(value, &h.valueBytes), h.x.writeChartNumbers([]string{value}, h.cacheFormat, h.is1904))
 	}
 	return cmp.Or(err, h.officeHandler.addText(text))
 }
@@ -129,7 +131,20 @@ func (h *chartHandler) endElement(name []byte) (err error) {
 		}
 		h.series, h.groupLabels = nil, chartLabels{}
 	}
+	if string(name) == "chartspace" {
+		h.x.release(h.valueBytes)
+		h.categories, h.valueBytes = nil, 0
+	}
 	return cmp.Or(err, h.officeHandler.endElement(name))
+}
+
+// reserveChartValue adds what it reserves to totalBytes, which the handler releases at the end of the chart.
+func (x *extraction) reserveChartValue(value string, totalBytes *int) error {
+	err := x.reserve(styleBytes + len(value))
+	if err == nil {
+		*totalBytes += styleBytes + len(value)
+	}
+	return err
 }
 
 // writeChartLabels adds what labels display for the values of one series.

@@ -116,6 +116,9 @@ func (x *extraction) addReason(reason Reason) {
 // unsearchable. A refusal by the account depends on other requests, so it fails the extraction.
 func (x *extraction) charge(byteCount int) error {
 	if byteCount > x.remainingMemoryBytes {
+		x.dropCellAlternatives()
+	}
+	if byteCount > x.remainingMemoryBytes {
 		return partError{ReasonTooLarge}
 	}
 	if x.memoryErr == nil && byteCount > x.remainingMemoryBytes-x.extractor.missingBytes {

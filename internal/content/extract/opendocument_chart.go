@@ -24,6 +24,8 @@ type openDocumentChartHandler struct {
 	labels         chartLabels
 	valuesByColumn [][]string
 	column         int
+	// valueBytes is what is reserved for valuesByColumn.
+	valueBytes int
 }
 
 func (x *extraction) readChartLabels(handler xmlHandler) xmlHandler {
@@ -128,7 +130,7 @@ func (h *openDocumentChartHandler) addValue(value string) error {
 		h.valuesByColumn[h.column] = append(h.valuesByColumn[h.column], value)
 	}
 	h.column++
-	return h.x.reserve(styleBytes + len(value))
+	return h.x.reserveChartValue(value, &h.valueBytes)
 }
 
 func (h *openDocumentChartHandler) addText(text []byte) (err error) {
@@ -151,6 +153,8 @@ func (h *openDocumentChartHandler) endElement(name []byte) (err error) {
 		for index := 0; index < len(h.valuesByColumn) && err == nil; index++ {
 			err = h.x.writeChartLabels(h.valuesByColumn[index], h.labels, false)
 		}
+		h.x.release(h.valueBytes)
+		h.valueBytes = 0
 		h.isInChart, h.labels, h.valuesByColumn, h.column, h.isLabelCode = false, chartLabels{}, nil, 0, map[string]bool{}
 	}
 	return cmp.Or(err, h.xmlHandler.endElement(name))

@@ -101,7 +101,7 @@ func (l *calendarLayout) formatSerial(serial float64, is1904 bool) string {
 		case kindElapsed:
 			displayed = fmt.Appendf(displayed, "%0*d", min(len(t.text), significantDigitCount), ticks/ticksPerSecond/secondsByElapsedUnit[t.text[0]])
 		case kindSubsecond:
-			displayed = fmt.Appendf(displayed, ".%0*d", l.subsecondDigitCount, ticks%ticksPerSecond)
+			displayed = fmt.Appendf(displayed, "%c%0*d", t.text[0], l.subsecondDigitCount, ticks%ticksPerSecond)
 		case kindMeridiem:
 			displayed = append(displayed, strings.Split(t.text, "/")[instant.Hour()/12]...)
 		default:

@@ -17,6 +17,8 @@ type numberLayout struct {
 	integerCount, decimalCount, tokenCount  int
 	hasPoint, hasGrouping, isPercent        bool
 	hasExponent, hasRatio, isFixedRatioBase bool
+	// zeroCount counts the placeholders 0 in integer.
+	zeroCount int
 	// scale is the power of ten by which percent signs and the commas after the last digit multiply the value.
 	scale int
 	// denominator is that of a ratio if isFixedRatioBase is true, and otherwise its maximum.
@@ -53,6 +55,7 @@ func newNumberLayout(tokens []token) *numberLayout {
 		layout.takeRatio(tokens, index)
 	}
 	layout.integerCount, layout.decimalCount = countTokens(layout.integer, isDigit), countTokens(layout.decimals, isDigit)
+	layout.zeroCount = countTokens(layout.integer, func(t token) bool { return t == token{kindDigit, "0"} })
 	return layout
 }
 
@@ -164,6 +167,17 @@ func (l *numberLayout) formatMagnitude(magnitude float64) string {
 		writer.writeDecimals(decimals)
 	}
 	return collapsePadding(writer.String())
+}
+
+// formatWithLeadingZeros returns the digits of magnitude without literals, as 078051120 for 078-05-1120 and 0.50 for .50. It returns ""
+// if they start with no zero.
+func (l *numberLayout) formatWithLeadingZeros(magnitude float64) string {
+	width := max(1, l.zeroCount)
+	if l.hasRatio || l.hasExponent || l.scale != 0 || (l.zeroCount > 0) == (l.decimalCount > 0) || magnitude >= min(math.Pow10(width-1), maxMagnitude) {
+		return ""
+	}
+	integer, decimals := roundDecimal(magnitude, 0, l.decimalCount)
+	return strings.TrimSuffix(strings.Repeat("0", max(0, width-len(integer)))+integer+"."+decimals, ".")
 }
 
 // numberWriter displays one value.

@@ -74,7 +74,7 @@ func (c condition) impliesSign() bool {
 }
 
 var getTokenPattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?is)"[^"]*"|\[[^]]*]|[\\_*].|General|AM/PM|A/P|E[-+][0#?]+|y+|m+|d+|h+|s+|e+|g+|\.0+|.`)
+	return regexp.MustCompile(`(?is)"[^"]*"|\[[^]]*]|[\\_*].|General|AM/PM|A/P|E[-+][0#?]+|y+|m+|d+|h+|s+|e+|g+|[.,]0+|.`)
 })
 
 // Parse accepts any code. What the grammar does not know is literal text, as is a unit that lacks its quotes, such as CHF.
@@ -88,6 +88,9 @@ func Parse(code string) (format Format) {
 		switch {
 		case index == maxSectionCount-1 || hasKind(tokens, kindText) && !isNumeric:
 			format.textSection = tokens
+			if index := slices.IndexFunc(tokens, func(t token) bool { return t.kind == kindGeneral }); index >= 0 {
+				tokens[index].kind = kindText
+			}
 		case !isNumeric && (hasKind(tokens, kindCalendar) || hasKind(tokens, kindElapsed)):
 			format.numberSections = append(format.numberSections, section{condition: selected, calendar: newCalendarLayout(tokens)})
 		default:
@@ -130,12 +133,12 @@ func parseTokens(words []string) (tokens []token, selected condition) {
 			operand := strings.TrimLeft(word[1:len(word)-1], "<>=")
 			selected.operator = word[1 : len(word)-1-len(operand)]
 			selected.operand, _ = strconv.ParseFloat(strings.TrimSpace(operand), 64) // An invalid operand is 0.
-		case len(word) > 1 && word[0] == '.':
+		case len(word) > 1 && (word[0] == '.' || word[0] == ','):
 			if index > 0 && isSeconds(words[index-1]) && !hasKind(tokens, kindDigit) {
 				tokens = append(tokens, token{kindSubsecond, word})
 				continue
 			}
-			tokens = append(append(tokens, token{kindSymbol, "."}), slices.Repeat([]token{{kindDigit, "0"}}, len(word)-1)...)
+			tokens = append(append(tokens, token{kindSymbol, word[:1]}), slices.Repeat([]token{{kindDigit, "0"}}, len(word)-1)...)
 		default:
 			tokens = append(tokens, parseToken(word))
 		}
@@ -258,7 +261,7 @@ func (f Format) listReadings(value float64, plain string, is1904 bool) [3]string
 	if selected.number.isPercent && math.Abs(value) <= maxMagnitude {
 		return [3]string{displayed, plain, formatGeneral(100*value) + "%"}
 	}
-	return [3]string{displayed, plain}
+	return [3]string{displayed, plain, selected.number.formatWithLeadingZeros(math.Abs(value))}
 }
 
 // CountTokens returns a measure of the work of displaying one value.

@@ -27,7 +27,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - `download.py` has no lock on Windows.
 
 ### Limits and access
-- A healthy source without `limits` whose latency varies by seconds [can be taken for a queue](bugs/operations/many-nodes-do-not-bound-a-queue.md), which fails up to 4% of its reads.
 - The rate of new scans on one node [is 25 pages/s](bugs/operations/burst-of-new-scans-collapses-a-node.md#the-share-of-the-scans), where d9fd47e2 had 33.
 - The larger lease of new scans lowered their simulated rate at 512 MiB from 34 to 23 pages/s. One disturbed run of `BenchmarkOverload` then had a peak of 16 scans a second, against 21 to 24 with 62fbb870.
 - A page of direct sources takes [up to 37% more CPU time](decisions/cost-of-the-fixes.md#after-the-speed-work) than with 62fbb870, mostly for the hop through a source's owner.
@@ -39,7 +38,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 
 | No. | What happens | State |
 | --- | --- | --- |
-| K4 | At ten times its peak, a node with HTTP/2 clients serves 22 to 32% of that peak, which is a third to a half of what the cost of refusals allows. | [An attempt failed.](decisions/admission.md#ten-times-the-peak) |
 | K5 | One valid request got `internal_error` under overload through gateways. The log was lost; a cut stripe (fixed in ecb161ac) is only the likely cause. | [Three attempts did not reproduce it.](decisions/site-overload.md#failures-that-overload-caused) |
 | K7 | An internal test of `service/node` failed once. Its name was lost, and it did not recur. | Not examined. |
 | K8 | Before format 6: one bookmark once gave different rows twice in one state of the sources. The only guess, a failed fetch of the row list, is untested. | Not examined. |
@@ -100,8 +98,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 | K82 | A resumed export of 0.3.0 or earlier reports a saved original as missing if its record was deleted. | No fix exists, or an attempt failed. |
 | K83 | No earlier release reads this one's tokens or gateway protocol, so a rollback loses every new bookmark and checkpoint, and a rolling update fails pages. | Breaks no promise. |
 | K84 | With TLS and HTTP/1.1 clients at ten times its peak, a node's served pages wait seconds for a connection. With few descriptors, it still serves only 6 to 14% of the peak. | [The collapse is otherwise fixed.](bugs/operations/dials-of-overloading-clients-collapse-a-node.md) |
-| K85 | Without `peers`, more than about five nodes do not bound the queue of an overloaded source that has no `limits`. | [Fixed for fewer nodes, and with `peers`.](bugs/operations/many-nodes-do-not-bound-a-queue.md) |
-| K86 | A gateway that lacks CPU queues for half a second before it sheds, and the p99 at full size was 2 to 4 s from 2,000 pages/s. With TLS, idle connections can take over a quarter of `memory_limit`. | [A saturated source](bugs/gateway/gateway-queues-for-saturated-source.md) and [a costly one](bugs/gateway/costly-source-bounds-federation.md) are fixed. [A shorter wait](decisions/site-overload.md#a-shorter-wait-before-shedding) was not kept. |
+| K86 | At full size, the p99 through gateways was 2 to 4 s from 2,000 pages/s. With TLS, idle connections can take over a quarter of `memory_limit`. | [A saturated source](bugs/gateway/gateway-queues-for-saturated-source.md) and [a costly one](bugs/gateway/costly-source-bounds-federation.md) are fixed. [A shorter wait](decisions/site-overload.md#a-shorter-wait-before-shedding) was not kept. |
 | K87 | A source that times out on one replica fails the pages in flight. A download from a newly frozen replica waits for its timeout. One replica's 503 with `Retry-After` pauses the whole source. | Downloads are fixed. |
 | K90 | Groups of processes without a link, such as the two fleets of an upgrade, each use a source's whole `limits`. | Not examined. |
 | K91 | In a partition, each group sends at least one request at a time (11 in flight for a limit of 4 in one run). | Not examined. |

@@ -108,7 +108,7 @@ func (x *extraction) addCellReading(buffer *textBuffer, start int, displayed, ot
 	if byteCount > x.remainingCellAlternativeBytes {
 		// The rest of the file is still read, and only phrases with its other readings are missing.
 		x.addReason(ReasonTooLarge)
-		return x.writeNote(other)
+		return x.writeCellNote(displayed, other)
 	}
 	x.remainingCellAlternativeBytes -= byteCount
 	if err := x.charge(byteCount); err != nil {
@@ -119,7 +119,26 @@ func (x *extraction) addCellReading(buffer *textBuffer, start int, displayed, ot
 	if startsWithNumber(displayed, other) {
 		return nil
 	}
-	return x.writeNote(other)
+	return x.writeCellNote(displayed, other)
+}
+
+// writeCellNote adds other as a note. A date that ends with its year is followed by its form in ISO 8601, with which displayed starts.
+// Otherwise the notes 03/01/2024 and 04/05/2023 would be a certain match of 2024-04-05.
+func (x *extraction) writeCellNote(displayed, other string) error {
+	const yearBytes = len("2006")
+	date, _, hasTime := strings.Cut(displayed, " ")
+	if len(date) != len(time.DateOnly) || date[yearBytes] != '-' || date[len("2006-01")] != '-' {
+		return x.writeNote(other)
+	}
+	if strings.HasSuffix(other, date[:yearBytes]) {
+		other += " (" + date + ")"
+	}
+	if err := x.writeNote(other); err != nil || hasTime || x.part.isInValues[other] {
+		return err
+	}
+	// A sheet repeats more days than writeNote remembers, and their notes would use up maxTextBytes.
+	x.part.isInValues[strings.Clone(other)] = true
+	return x.reserve(styleBytes + len(other))
 }
 
 // dropCellAlternatives frees the memory of the alternatives of the cells in the open part, so that they displace none of its text.

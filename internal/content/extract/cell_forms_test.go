@@ -57,3 +57,23 @@ func TestChartsDoNotAccumulateTheMemoryOfTheirValues(t *testing.T) {
 		assert.Empty(t, result.UnsearchableParts)
 	}
 }
+
+func TestDisplayedDatesOfTwoCellsFormNoThirdDate(t *testing.T) {
+	result := readContent(t, "a", filesample.BuildOffice("xl/styles.xml", `<numFmt numFmtId="164" formatCode="mm/dd/yyyy"/><cellXfs><xf numFmtId="164"/></cellXfs>`,
+		"xl/worksheets/sheet1.xml", `<row><c><v>45352</v></c><c t="str"><v>paid</v></c></row><row><c><v>45021</v></c><c t="str"><v>due</v></c></row>`))
+	for _, date := range []string{"2024-03-01", "03/01/2024", "2023-04-05", "04/05/2023"} {
+		assert.Contains(t, listWords(result), joinWords(date))
+	}
+	assert.False(t, hasPhrase(result, "2024-04-05"))
+}
+
+func TestEachDisplayedDateIsOneNote(t *testing.T) {
+	const firstSerial, dayCount = 43353, 2000
+	var cells strings.Builder
+	for day := range dayCount {
+		fmt.Fprintf(&cells, "<c><v>%d</v></c>", firstSerial+day)
+	}
+	result := readContent(t, "a", filesample.BuildOffice("xl/styles.xml", `<cellXfs><xf numFmtId="14"/></cellXfs>`,
+		"xl/worksheets/sheet1.xml", strings.Repeat(cells.String(), 3)))
+	assert.Equal(t, 1, strings.Count(result.Texts[0].Text, "\n3/1/2024"))
+}

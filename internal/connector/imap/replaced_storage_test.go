@@ -127,6 +127,57 @@ func TestInterleaveWaitsForAnAbsentStorageInWhichMailHasArrived(t *testing.T) {
 	}
 }
 
+// readUntilFailure returns the rows from request on, the request that has failed or ended the walk, and its failure.
+func readUntilFailure(t *testing.T, connector source.Connector, request source.PageRequest) (rows []conformance.Row, _ source.PageRequest, _ error) {
+	for range 100 {
+		fetched, next, err := conformance.FetchRows(t.Context(), connector, request)
+		if rows = append(rows, fetched...); err != nil || !next.Valid {
+			return rows, request, err
+		}
+		request.Cursor = next
+	}
+	require.FailNow(t, "the walk has not ended after 100 replies")
+	return nil, request, nil
+}
+
+func TestInterleaveWaitsForAbsentFoldersBesideItsInbox(t *testing.T) {
+	var stateByName atomic.Pointer[map[string]folderState]
+	for _, order := range []string{"INBOX A B C D", "A INBOX B C D", "A B C D INBOX"} {
+		for _, keys := range []string{"", "mailboxes: [ann]"} {
+			present := buildFolderStates(strings.Fields(order)...)
+			absent := map[string]folderState{"INBOX": present["INBOX"], "Trash": {uidValidity: 200}}
+			connector := newStorageServer(&stateByName).openFolder(t, "*", keys)
+			_, request, err := readUntilFailure(t, connector, readAfterChange(t, connector, &stateByName, present, absent, 5))
+			require.ErrorIs(t, err, errStorageAbsent, order)
+			stateByName.Store(&present)
+			assert.Subset(t, listMember(t, conformance.ReadRows(t, connector, request), fieldFolder), []string{"C", "D"}, order)
+		}
+	}
+}
+
+func TestOnlyInboxWithANewUIDValidityIsReadAgain(t *testing.T) {
+	var stateByName atomic.Pointer[map[string]folderState]
+	connector := newStorageServer(&stateByName).openFolder(t, "*", "")
+	for _, uidValidity := range []uint32{50, 200} {
+		for rowCount := 1; rowCount <= 2; rowCount++ {
+			before := map[string]folderState{"INBOX": {uidValidity: 100, lastUID: 2, messageCount: 2}, "Trash": {uidValidity: 101}}
+			after := map[string]folderState{"INBOX": {uidValidity: uidValidity, lastUID: 2, messageCount: 2}, "Trash": before["Trash"]}
+			assert.Len(t, conformance.ReadRows(t, connector, readAfterChange(t, connector, &stateByName, before, after, rowCount)), 2)
+		}
+	}
+}
+
+func TestInterleaveWaitsForSomeAbsentFolders(t *testing.T) {
+	knownbug.Run(t, "ends without the folder D", func(t *testing.T) {
+		var stateByName atomic.Pointer[map[string]folderState]
+		present := buildFolderStates(strings.Fields("INBOX A B C D")...)
+		absent := map[string]folderState{"INBOX": present["INBOX"], "B": present["B"], "C": present["C"]}
+		connector := newStorageServer(&stateByName).openFolder(t, "*", "")
+		_, _, err := readUntilFailure(t, connector, readAfterChange(t, connector, &stateByName, present, absent, 5))
+		assert.Error(t, err, "the walk ends without the folder D")
+	})
+}
+
 func TestNewSearchNoticesAnAbsentMailStorage(t *testing.T) {
 	knownbug.Run(t, "ends without a row or a failure", func(t *testing.T) {
 		var stateByName atomic.Pointer[map[string]folderState]

@@ -113,7 +113,7 @@ func (s powerSums) hasCopiedFolder(folders []folder, points pointMapping) bool {
 // recoverWalk returns the reply to a request whose cursor cannot be continued exactly, for the reason cause.
 func (w *folderWalk) recoverWalk(cause error, folders []folder) (page, error) {
 	switch {
-	case len(w.refusedFolders) == 0 && w.after.progress.hasNewStorage(folders):
+	case len(w.refusedFolders) == 0 && (w.after.progress.hasNewStorage(folders) || w.after.progress.hasOnlyInboxLeft(folders)):
 		return page{}, errStorageAbsent // A second reading would end the mailbox without the absent mail.
 	case !w.layout.fitsRereadScope(), errors.Is(cause, errRefusalsChanged):
 		return page{}, cause

@@ -216,7 +216,9 @@ func (c *selectionCopier) startLookups(ctx context.Context, lookups *errgroup.Gr
 		return nil
 	}
 	groups := groupIDs(ids)
-	if len(groups) > maxScanCount && !c.pushesIDs(ctx, sourceName, ids[0]) {
+	// A lookup reads the attachments of every row that its query matches.
+	_, hasAttachments := c.sourceInfoByName[sourceName].Fields[email.FieldAttachmentText]
+	if len(groups) > maxScanCount && !hasAttachments && !c.pushesIDs(ctx, sourceName, ids[0]) {
 		lookups.Go(func() error { return c.lookUp(ctx, sourceName, "*", ids) })
 		return nil
 	}

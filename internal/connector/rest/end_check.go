@@ -31,6 +31,12 @@ func (c *connector) mayBeResultCap(rowCount int64) bool {
 	return !c.isLookup && (rowCount >= minResultCap || isUsualCap && !c.Response.MaxResults.isDeclared())
 }
 
+// isNearDeclaredCap reports whether the list of last ends within one limit of response.max_results. endOffset lacks the rows that the API
+// has hidden after it has applied the limit, so that cap may have ended the list.
+func (c *connector) isNearDeclaredCap(last *page) bool {
+	return !c.isLookup && last.endOffset > 0 && c.Response.MaxResults.isReached(last.endOffset+int64(last.sent.limit))
+}
+
 // limitEndProbe returns a context whose requests end before the scheduler cancels the whole reply.
 func (c *connector) limitEndProbe(ctx context.Context) context.Context {
 	return httpsource.WithRequestTimeout(ctx, c.environment.Timeout*2/3)
@@ -68,7 +74,7 @@ func (c *connector) findTimeOrder(order source.Order) source.Order {
 
 // checkLastPage fails if a hidden result cap has ended the list of request with last, which was read by an offset or a page number.
 func (c *connector) checkLastPage(ctx context.Context, request source.PageRequest, last *page) error {
-	if !c.mayBeResultCap(last.endOffset) {
+	if !c.mayBeResultCap(last.endOffset) && !c.isNearDeclaredCap(last) {
 		return nil
 	}
 	hiddenID, err := c.probeListEnd(c.limitEndProbe(ctx), request, last)
@@ -137,8 +143,9 @@ func (c *connector) probeListEnd(ctx context.Context, request source.PageRequest
 		return "", err
 	}
 	lastRows := pages[len(pages)-1]
-	if id, err := c.findRowBeyond(ctx, request, lastRows); id == "" {
-		return "", err
+	// A deletion changes the last reply of a capped list too. So at a declared cap after several replies, a row beyond needs no confirmation.
+	if id, err := c.findRowBeyond(ctx, request, lastRows); id == "" || !c.hasOpaqueCursor() && last.sent.offset > 0 && c.isNearDeclaredCap(last) {
+		return id, err
 	}
 	// That row may have arrived after the last reply.
 	if isSame, err := c.hasSameRows(ctx, pages); !isSame {

@@ -71,6 +71,10 @@ func (c *connector) newAnchoredCursor(read *page, rowCount int) rangeCursor {
 		created.offset += int64(rowCount - max(rowCount/anchorMarginDivisor, 2))
 		created.predecessorHash = uint8(c.hashAnchor(read.items[rowCount-2]))
 	}
+	// Some APIs reject a request that reaches beyond their cap. A full reply shows that one from the lower offset still holds the anchor.
+	if maxResults := c.Response.MaxResults.getRowCount(); maxResults > 0 && len(read.items) == c.maxPageSize {
+		created.offset = min(created.offset, max(maxResults-int64(c.maxPageSize), read.sent.offset))
+	}
 	return created
 }
 

@@ -187,3 +187,24 @@ func TestFailedRequestBeyondTheEndHidesNoRowAfterHiddenOnes(t *testing.T) {
 	node := newEngine(t, token.GenerateKey(), sourceEntry{server.url, formatEmptyPageEntry("keyset", true)})
 	newPageReader(api.OrderInterleave, 5).requireAllRows(t, node, mock.listVisibleIDs())
 }
+
+func TestAnchorNearAResultCapIsReadWithinThatCap(t *testing.T) {
+	t.Parallel()
+	mock := newHidingAPI(38, 38, 20, hideIDRange(3, 3))
+	server := startAPI(t, func(writer http.ResponseWriter, request *http.Request) any {
+		reply := mock.serve(writer, request)
+		if readInteger(request, "offset")+readInteger(request, "limit") > 40 {
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+		return reply
+	})
+	entry := sortedEntry{style: "time", ordersTiesByID: true, response: ", max_results: 40", settings: "null_keys: none"}.format()
+	opened, rowCount := openConnector(t, server.url, entry), 0
+	request := source.PageRequest{Order: source.OrderOldest, Limit: 10, UsesRangeCursors: true}
+	for isFirst := true; isFirst || request.Cursor.Valid; isFirst = false {
+		var err error
+		request.Cursor, err = opened.FetchPage(t.Context(), request, func(*source.Row) error { rowCount++; return nil })
+		require.NoError(t, err)
+	}
+	require.Equal(t, 37, rowCount)
+}

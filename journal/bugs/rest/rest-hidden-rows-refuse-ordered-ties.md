@@ -11,5 +11,6 @@
   The test that showed it has numbered pages, which the connector's part of that attempt did not read. The engine's joins are now unchanged.
 - **Cost:** 600 random APIs with ordered ties, three in four of which hide rows, took 1.9 times the requests of 62fbb870, and 7 times in the worst walk at rest. In a run of over 32 ties, replies are no longer read side by side.
   An API that lowers the limit and swaps two ties between requests, against its declaration, was refused in 55 of 272 walks instead of 28, and lost a row in none instead of 1.
+- **Near a result cap:** The offset of such a cursor took a request beyond `response.max_results`, which some APIs reject. After a full reply it now stays one reply below the cap (`TestAnchorNearAResultCapIsReadWithinThatCap`).
 - **Result:** None of those 600 walks that 62fbb870 read is refused. Of 800 walks with an insertion or a deletion at every third request, 1 was refused and none lost a row. 62fbb870 refused 46 and lost rows in 27.
 - **Tests:** `TestScatteredHiddenRowsRefuseNoRangeOfOrderedTies`, `TestHiddenRowsUnderALoweredLimitRefuseNoRangeOfOrderedTies`, `TestHiddenRowsInShortRepliesRefuseNoRunOfOrderedTies`, and those in `range_paging_test.go`.

@@ -16,8 +16,3 @@ The expected failures are `TestRowWithoutAnIDRefusesNoOtherRow`, `TestDuplicateI
 
 A further connection for a pool that is full and silent served the waiting request, but also exceeded the pool's maximum whenever the server was merely slow. That attempt was undone
 (`TestFullPoolOfDeadConnectionsServesTheNextRequest`).
-
-## The end of a later reply of OpenSearch
-
-The count of a search with `search_after` includes the hits before the cursor, so only a first reply is compared with it. A search in the opposite order would prove the end, for one more search
-in each walk. That was not tried, because no setting of a cluster is known to shorten a reply any more (`TestShortenedLaterReplyEndsNoWalk`).

@@ -230,6 +230,9 @@ func (c *connector) searchRows(
 	if err != nil {
 		return source.Cursor{}, err
 	}
+	if !reader.isFirstReply {
+		return reader.page.GetUncountedNextCursor(), nil
+	}
 	return reader.page.GetNextCursor(), nil
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/query"
 	"github.com/fedsearch/fedsearch/internal/source"
 	"github.com/fedsearch/fedsearch/internal/testutil/conformance"
-	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 	"github.com/fedsearch/fedsearch/internal/testutil/testserver"
 )
 
@@ -84,23 +83,22 @@ func (f fixture) testEarlierQueryOfALateMultiField(t *testing.T) {
 
 // No setting of a cluster is known to shorten a reply any more, so a proxy does it.
 func TestShortenedLaterReplyEndsNoWalk(t *testing.T) {
-	knownbug.Run(t, "the walk has ended early", func(t *testing.T) {
-		f := fixture{testserver.StartOpenSearch(t)}
-		f.createYearIndexes(t, "cases")
-		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.Address()})
-		shortening := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			body, _ := io.ReadAll(request.Body)
-			if bytes.Contains(body, []byte("search_after")) {
-				body = bytes.Replace(body, []byte(`"size":5`), []byte(`"size":2`), 1)
-			}
-			request.Body = io.NopCloser(bytes.NewReader(body))
-			proxy.ServeHTTP(writer, request)
-		}))
-		t.Cleanup(shortening.Close)
-		connector := conformance.NewSubject(t, Open, "{name: test, type: opensearch, index: cases, id_field: id, url: '"+shortening.URL+"'}").OpenConnector(t)
-		_, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Limit: 4})
-		require.NoError(t, err)
-		_, next, err = conformance.FetchRows(t.Context(), connector, source.PageRequest{Limit: 4, Cursor: next})
-		require.True(t, err != nil || next.Valid, "the walk has ended early")
-	})
+	f := fixture{testserver.StartOpenSearch(t)}
+	f.createYearIndexes(t, "cases")
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.Address()})
+	shortening := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if bytes.Contains(body, []byte("search_after")) {
+			body = bytes.Replace(body, []byte(`"size":5`), []byte(`"size":2`), 1)
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(shortening.Close)
+	connector := conformance.NewSubject(t, Open, "{name: test, type: opensearch, index: cases, id_field: id, url: '"+shortening.URL+"'}").OpenConnector(t)
+	_, next, err := conformance.FetchRows(t.Context(), connector, source.PageRequest{Limit: 4})
+	require.NoError(t, err)
+	_, next, err = conformance.FetchRows(t.Context(), connector, source.PageRequest{Limit: 4, Cursor: next})
+	require.True(t, err != nil || next.Valid, "the walk has ended early")
+	assert.Len(t, conformance.ReadRows(t, connector, source.PageRequest{Limit: 4}), 12)
 }

@@ -118,3 +118,11 @@ func (p *Page) GetNextCursor() source.Cursor {
 	}
 	return source.NewCursor(string(p.cursor))
 }
+
+// GetUncountedNextCursor is GetNextCursor for a reply that may have been shortened, and has no count for CheckMatchCount. Only an empty one ends the stream.
+func (p *Page) GetUncountedNextCursor() source.Cursor {
+	if p.rowCount == 0 {
+		return source.Cursor{}
+	}
+	return source.NewCursor(string(p.cursor))
+}

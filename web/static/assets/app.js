@@ -237,9 +237,9 @@ class App {
   /** @param {Partial<Api.SearchRequest>} [overrides] */
   #search(overrides) {
     this.#pager.open({ ...this.#form.getRequest(), ...overrides });
-    // The keys that move through the results work at once.
+    // The keys that move through the results work at once. A low window has no space for both the form and the progress.
     if (document.activeElement?.closest("#search-form, #welcome"))
-      getElement("results", HTMLElement).focus({ preventScroll: true });
+      getElement("results", HTMLElement).focus({ preventScroll: matchMedia("(height >= 520px)").matches });
   }
 
   /**

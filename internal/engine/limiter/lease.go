@@ -14,6 +14,8 @@ type Lease struct {
 	admitted int64
 	// refusedSize is the size that an export needed when the other exports left no space for it, or zero.
 	refusedSize int64
+	// hasLargeStep is true once a needed reply has asked for largeStepPercent at once.
+	hasLargeStep bool
 }
 
 // GetSize returns the bytes that the lease holds.
@@ -60,6 +62,7 @@ func (l *Lease) Grow(byteCount int64, isNeeded bool) bool {
 	limiter := l.limiter
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
+	l.hasLargeStep = l.hasLargeStep || isNeeded && byteCount >= limiter.getShare(largeStepPercent)
 	switch {
 	case l.account == nil:
 		return false

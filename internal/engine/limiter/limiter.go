@@ -43,6 +43,8 @@ const (
 	bulkBytesPerCore = 64 << 20
 	// Pages that hold at most the hard limit divided by idlePagesDivisor let another request exceed that limit.
 	idlePagesDivisor = 8
+	// largeStepPercent is a growth that only a file takes at once.
+	largeStepPercent = 2
 	// queuePercent bounds what the plans of the queued pages of each class hold.
 	queuePercent = 6
 
@@ -132,17 +134,21 @@ func (l *Limiter) getUsed() int64 {
 	return l.classes[Cheap].used + l.classes[Bulk].used + l.classes[Export].used + l.classes[Query].used + l.classes[LargeQuery].used
 }
 
-// getHardLimit lets one request exceed the runtime's limit while the other pages hold little, because the largest file and the longest
-// query follow from memory_limit. Exports do not count, since one may last for hours.
+// getHardLimit raises the limit while the other pages hold little, so that the largest file and the longest query are served, also together.
+// Both follow from memory_limit, and not from the runtime's limit. Exports do not count, since one may last for hours.
 func (l *Limiter) getHardLimit(lease *Lease) int64 {
 	otherBytes := l.classes[Cheap].used + l.classes[Bulk].used
 	if lease.admitted > 0 && lease.class <= Bulk {
 		otherBytes -= lease.granted
 	}
-	if l.shortfallBytes == 0 || otherBytes > l.hardLimit/idlePagesDivisor {
+	if otherBytes > l.hardLimit/idlePagesDivisor {
 		return l.hardLimit
 	}
-	return min(l.hardLimit+l.shortfallBytes*(livePercent+hardLimitPercent-capacityPercent)/livePercent, l.getShare(hardLimitPercent))
+	limit := min(l.hardLimit+l.shortfallBytes*(livePercent+hardLimitPercent-capacityPercent)/livePercent, l.getShare(hardLimitPercent))
+	if lease.hasLargeStep && lease.class < Query {
+		limit += l.classes[LargeQuery].used
+	}
+	return limit
 }
 
 // hasWaiters leaves out exports, which wait for each other and not for what pages could give up.

@@ -91,3 +91,17 @@ func TestRequestExceedsASmallRuntimeLimitOnlyWhileOtherPagesHoldLittle(t *testin
 		assert.Equal(t, test.expected, lease.Grow(limiter.GetMaxRequestBytes(), true), name)
 	}
 }
+
+func TestLongestQueryCanReadTheLargestFileWhileOtherPagesHoldLittle(t *testing.T) {
+	for otherBytes, expected := range map[int64]bool{pageBytes: true, 10 * pageBytes: false} {
+		limiter := New(testMemoryLimit, nil)
+		_, err := limiter.Admit(t.Context(), "b", Cheap, otherBytes)
+		require.NoError(t, err)
+		_, err = limiter.AdmitQuery(t.Context(), "a", testMemoryLimit)
+		require.NoError(t, err)
+		lease, err := limiter.Admit(t.Context(), "a", Export, pageBytes)
+		require.NoError(t, err)
+		assert.Equal(t, expected, lease.Grow(limiter.GetMaxRequestBytes(), true), "beside %d bytes", otherBytes)
+		assert.False(t, lease.Grow(limiter.GetMaxRequestBytes(), true))
+	}
+}

@@ -151,7 +151,7 @@ func TestFrontierKeepsEachRowOnceAcrossOutages(t *testing.T) {
 			rows, request.PageToken = append(rows, page.Rows...), page.NextPageToken
 		}
 		requireUnmarkedRowsOnce(t, rows, len(expected))
-	})
+	}, 124, 167)
 }
 
 // fillRandomly gives created up to 40 rows with about timeCount distinct times, and random capabilities.

@@ -43,7 +43,7 @@ func TestRandomCycleRepeatsNoRow(t *testing.T) {
 		runOnFakeClock(t, fmt.Sprintf("seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 	// These sources lead back from just before the position, or send too few repeated rows for the history.
-	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 2202777, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101, 8810313, 9920029, 5105842} {
+	for _, seed := range []uint64{861, 31796, 35837, 36208, 700457, 902267, 902388, 904738, 2202777, 42004313, 42006343, 43002751, 43008528, 45006996, 71001057, 74000141, 94000101, 8810313, 9920029, 5105842, 9017338} {
 		runOnFakeClock(t, fmt.Sprintf("known seed %d", seed), func(t *testing.T) { checkRandomCycle(t, seed) })
 	}
 }
@@ -55,11 +55,18 @@ func TestTwoBackwardCursorsWithoutASharedRowRepeatNoRow(t *testing.T) {
 
 // TestRandomCycleWithEmptyRepliesIsRefused puts empty replies into the cycle, in sources of every class.
 func TestRandomCycleWithEmptyRepliesIsRefused(t *testing.T) {
-	runRandomCases(t, 5, func(t *testing.T, random *rand.Rand) {
-		checkRandomCycleOf(t, random.Uint64(), cycleTraits{
-			timePushdown: pick(random, query.PushdownNone, query.PushdownNone, query.PushdownExact), emptyReplyCount: pick(random, 0, 1, 1, 2, 3, 9, 20),
-		})
-	}, 82001142, 7720421)
+	runRandomCases(t, 5, checkCycleWithEmptyReplies, 82001142, 7720421)
+}
+
+func checkCycleWithEmptyReplies(t *testing.T, random *rand.Rand) {
+	checkRandomCycleOf(t, random.Uint64(), cycleTraits{
+		timePushdown: pick(random, query.PushdownNone, query.PushdownNone, query.PushdownExact), emptyReplyCount: pick(random, 0, 1, 1, 2, 3, 9, 20),
+	})
+}
+
+// The cycle leads back by one row, which follows more empty replies than one page reads.
+func TestCursorFromACycleOfManyEmptyRepliesContinuesAfterARepair(t *testing.T) {
+	runFailingSeed(t, "too many consecutive replies held no new row", checkCycleWithEmptyReplies, 9016273)
 }
 
 type cycleTraits struct {
@@ -103,7 +110,7 @@ func TestRandomCycleBeyondTheHistoryRepeatsNoRow(t *testing.T) {
 		}
 		names := selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name })
 		require.True(t, slices.Equal(faulty.listRowNames(), names), "%d rows, %d of them marked", len(names), len(selectRows(rows, isMarked)))
-	}, 605, 641, 714, 2200171, 2200177, 310008207, 6660093, 9000206, 9001767)
+	}, 605, 641, 714, 2200171, 2200177, 310008207, 6660093, 9000206, 9001767, 9002345, 9002962, 9003273)
 }
 
 func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }

@@ -89,9 +89,14 @@ func TestNavigationAcrossConcurrentChanges(t *testing.T) {
 	runRandomCases(t, 20, func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, changeChance) }, 23405, 96001699, 96006403, 140004162)
 }
 
+// Shifts hide a row without a time, which then comes after its index.
+func TestCancellingShiftsMoveNoRowOfANavigation(t *testing.T) {
+	runFailingSeed(t, "cancelling shifts hid row", func(t *testing.T, random *rand.Rand) { checkNavigation(t, random, 0.1) }, 9015658)
+}
+
 // TestChangesBeforeMostRequests walks a source of any class that changes during consecutive attempts to find its position.
 func TestChangesBeforeMostRequests(t *testing.T) {
-	runRandomCases(t, 5, checkChangesBeforeMostRequests, 2200617, 22000697, 72004138, 72011992, 73002976, 140000750, 140003380, 140004316, 172003524, 7720390, 8810151)
+	runRandomCases(t, 5, checkChangesBeforeMostRequests, 2200617, 22000697, 72004138, 72011992, 73002976, 140000750, 140003380, 140004316, 172003524, 7720390, 8810151, 9015873)
 }
 
 func TestChangingSourceWithEmptyRepliesIsNotRefusedForALoop(t *testing.T) {

@@ -133,11 +133,15 @@ func (l *anchorLocator) getShift(cut int) int64 { return int64(cut) - l.expected
 // findAnchor returns the index of the anchor, or -1. A short hash counts only near the expected index, or beside known
 // rows.
 func (l *anchorLocator) findAnchor() int {
+	unshiftedIndex := -1
 	if cut := l.expectedCut; cut > 0 && cut <= int64(len(l.rows)) && l.anchor.matches(&l.rows[cut-1]) {
-		return int(cut) - 1
+		// With other content, that row may have the short hash of the anchor by chance.
+		if unshiftedIndex = int(cut) - 1; !l.isEdited(unshiftedIndex) || l.anchor.width == fullHashWidth {
+			return unshiftedIndex
+		}
 	}
 	for index := range l.rows {
-		if !l.anchor.matches(&l.rows[index]) {
+		if !l.anchor.matches(&l.rows[index]) || unshiftedIndex >= 0 && l.isEdited(index) {
 			continue
 		}
 		width, shift := int(l.anchor.width), l.getShift(index+1)
@@ -146,12 +150,24 @@ func (l *anchorLocator) findAnchor() int {
 		}
 		if l.precedesSuccessor(index+1) || index > 0 && l.predecessor.matches(&l.rows[index-1]) {
 			width += shortHashWidth
+		} else if l.hasOtherCandidate(index) {
+			continue
 		}
 		if width >= hashMargin && max(shift, -shift) <= 1<<(width-hashMargin) {
 			return index
 		}
 	}
-	return -1
+	return unshiftedIndex
+}
+
+// hasOtherCandidate reports whether another unedited row than that at index has the hash of the anchor, so that one has it by chance.
+func (l *anchorLocator) hasOtherCandidate(index int) bool {
+	for other := range l.rows {
+		if row := &l.rows[other]; l.anchor.matches(row) && row.Hash != l.rows[index].Hash && !l.isEdited(other) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasDistinctContent reports whether no row near index has its ContentHash. That of a row which does not match covers only its time,

@@ -112,6 +112,11 @@ func (p *anchorProof) isIDAlwaysBefore(previous, next string) bool {
 	return trends(listIDOrders(previous, next))&kept == kept
 }
 
+// breaksIDOrder reports whether later does not follow earlier in the order of ids by which the position is compared.
+func (p *anchorProof) breaksIDOrder(earlier, later *ScannedRow) bool {
+	return p.contract.IsOrderedByID() && !p.isIDBefore(earlier.ID, later.ID)
+}
+
 func (p *anchorProof) precedes(row *ScannedRow) bool {
 	return p.canCompareRows() && p.isIDBefore(row.ID, p.lastID)
 }

@@ -142,10 +142,19 @@ func (r *cursorReader) appendReply(read *pendingRead) (*Batch, error) {
 	// A tie in no order may have moved into the reply alone.
 	startsInside := findHash(later, rows[len(rows)-1].Hash) >= 0 &&
 		(r.proof.hasStableOrder() || len(rows) > 1 && findHash(later, rows[0].Hash) >= 0)
-	if sharedIndex < 0 && !startsInside && !r.proof.leadsBack(&rows[len(rows)-1], &later[0]) {
-		return r.joinReply(read, len(rows))
+	if sharedIndex >= 0 || startsInside || r.proof.leadsBack(&rows[len(rows)-1], &later[0]) {
+		return r.handleLeadBack(read, sharedIndex)
 	}
-	return r.handleLeadBack(read, sharedIndex)
+	// A shift between the replies can imitate a bytewise order of the ids, which the position would then keep for good.
+	if anchored, isKeyless := r.proof.(*anchorProof); isKeyless && anchored.breaksIDOrder(&rows[len(rows)-1], &later[0]) {
+		return r.reproduceJoin(len(rows)-1, len(rows), read, loopRereadCount, func(isReproduced bool) (*Batch, error) {
+			if !isReproduced {
+				return r.retry()
+			}
+			return r.joinReply(read, len(rows))
+		})
+	}
+	return r.joinReply(read, len(rows))
 }
 
 // joinReply replaces the rows of the buffer from rowCount on by the reply of read, and locates the position.
@@ -178,6 +187,9 @@ func (r *cursorReader) passReply(read *pendingRead, found location) (*Batch, err
 	r.cancel(read)
 	hint.next, hint.skipsEmptyReplies, r.buffer.isConfirmed = read.reply.NextCursor, false, false
 	if !r.passRowsBefore(min(found.firstEvidence, len(r.buffer.rows)-int(r.proof.countOverlapRows()))) {
+		if !r.contract.IsAddressable() && hasDuplicates(r.buffer.rows) { // No batch counts the replies of such a cycle.
+			return r.rejectCycle(read.reply, maxJoinLookahead, restart)
+		}
 		return restart()
 	}
 	isFarAhead := hint.skip+r.getMaxLimit() < hint.nextOffset && r.attempts.searchCount < maxSearches/2

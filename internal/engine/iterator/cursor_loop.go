@@ -179,14 +179,15 @@ func (r *cursorReader) confirmRestart(read *pendingRead, restartStream func() (*
 	return r.rejectShuffle(r.listReplies(), func() (*Batch, error) { return r.rejectCycle(read.reply, maxJoinLookahead, restartStream) })
 }
 
-// canRepeatStoredSearch reports whether an earlier page has begun the search, and the present page could hold all of it.
+// canRepeatStoredSearch reports whether an earlier page has begun the search, and the present page could reach the position.
+// The laps of a cycle may have made the stored search longer than that way.
 func (r *cursorReader) canRepeatStoredSearch() bool {
-	return r.attempts.hasStoredSearch && r.hint.stall.length < maxHeldBatches/2
+	return r.attempts.hasStoredSearch && min(r.hint.stall.length, r.rowCount/r.getMaxLimit()) < maxHeldBatches/2
 }
 
 // repeatStoredSearch starts a search that ends within this page, since the source may have had a fault during the stored one.
 func (r *cursorReader) repeatStoredSearch() (*Batch, error) {
-	r.attempts.hasStoredSearch, r.attempts.heldBatchCount = false, maxHeldBatches
+	r.attempts.hasStoredSearch, r.attempts.heldBatchCount = false, max(maxHeldBatches, 2*int(r.hint.stall.length))
 	return r.startSearch()
 }
 

@@ -110,7 +110,7 @@ func TestRandomCycleBeyondTheHistoryRepeatsNoRow(t *testing.T) {
 		}
 		names := selectRows(rows, func(row api.Row) bool { return row.Source == faulty.name })
 		require.True(t, slices.Equal(faulty.listRowNames(), names), "%d rows, %d of them marked", len(names), len(selectRows(rows, isMarked)))
-	}, 605, 641, 714, 2200171, 2200177, 310008207, 6660093, 9000206, 9001767, 9002345, 9002962, 9003273)
+	}, 605, 641, 714, 2200171, 2200177, 310008207, 6660093, 9000206, 9001767, 9002345, 9002962, 9003273, 9003900)
 }
 
 func checkRandomCycle(t *testing.T, seed uint64) { checkRandomCycleOf(t, seed, cycleTraits{}) }

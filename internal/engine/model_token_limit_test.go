@@ -65,7 +65,8 @@ func newDeferredFederation(t *testing.T, random *rand.Rand) *modelFederation {
 }
 
 func TestChangesInDeferredSources(t *testing.T) {
-	runRandomCases(t, 20, checkChangesInDeferredSources, 14, 22, 337, 353, 355, 507, 575, 760, 795, 1235, 1963, 32000501, 220000612, 7710016, 9000012, 9000499, 9000885, 9002921, 9007590)
+	runRandomCases(t, 20, checkChangesInDeferredSources, 14, 22, 337, 353, 355, 507, 575, 760, 795, 1235, 1963, 32000501, 220000612, 7710016,
+		9000012, 9000499, 9000885, 9002629, 9002921, 9003004, 9003058, 9003121, 9003811, 9007590)
 }
 
 func TestDeferredUnorderedSourceThatChangesMarksItsRepeats(t *testing.T) {

@@ -8,6 +8,7 @@
 Independent tests found these after 62fbb870. Those marked "by reading" were not reproduced.
 
 ### Paging
+- A fuzzer once saw `late` on a row without a time in pages of 300 scanned sources, and not in their export. Its seed and five layouts of 320 such sources did not reproduce that.
 - By reading: a new `max_page_size` can enlarge the plan of a token without a check of its size.
 - Seen on 62fbb870 and not run again: with `read_mode: sequential`, an unchanged row without a time came twice unmarked after two deletions among such rows. A result cap still refused a REST offset token with long runs of ties after `null_keys` was added.
 - The history checker twice named a healthy direct source with `timeout` under overlapping cuts of links. Not traced.
@@ -16,7 +17,6 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - Seen on 62fbb870 and not run again: after several moves within one request of a time order, a mail came twice without `may_repeat`, in 3 of about 5,000 moves.
 - Unconfirmed, since they rest on a vendor's behavior: Jira may write a large number as `2.5E7`, which `25000000` misses, limit an original to 100 comments, and keep the answers of forms outside its fields.
   Graph may omit `@odata.nextLink` before more mail, Elasticsearch may provide a field only through a `passthrough` object, and ServiceNow may sort ids of mixed case otherwise than it compares them.
-- The format of a gateway's stream is pinned by a hash of 16 bits, so by reading about 1 change in 65,536 is not noticed.
 - A replica's delay of a site request could exceed `source_timeout`. The cap on it is the probable fix of one failed run of the promise check, and was not traced.
 - By reading: with `target_session_attrs=primary`, or while the promoted host does not answer, a former PostgreSQL primary that has restarted as a primary is read.
 - On Dovecot with a full-text index, the first page of `newest` reads every Date header: 0.8 s instead of 0.1 s for 60,000 mails. [No search key avoids that](bugs/imap/date-range-reads-indexed-folder.md).

@@ -33,6 +33,7 @@ Independent tests found these after 62fbb870. Those marked "by reading" were not
 - `download.py` has no lock on Windows.
 
 ### Limits and access
+- If two nodes without `peers` overload a source without `limits` and are restarted in turn, a light caller still waits up to 7 s instead of 2.5. The probable cause is that a new node takes the other's queue for the usual latency.
 - On 62fbb870, an export of 50,000 mails with one date took 19 times the CPU time of one with 5,000. Not traced.
 - By reading: a count starts again from its checkpoint after each reload, so it does not advance while reloads are more frequent than its replies.
 - The catalog of 1,000 sources can have 1.8 MB, and the ConfigMap of `deploy/kubernetes.yaml` holds 1 MiB.

@@ -226,3 +226,12 @@ can measure, so it did not cover the stripes that such a round trip starts eithe
 
 - With those large rows, a gateway's peak resident memory was 135, 206 and 217 MiB for a limit of 128 MiB, and 162 MiB on 75e3c777. With the default limit and 128 clients it stayed
   below the limit. The known issues state this.
+
+## The main job while nodes are killed
+
+`fedsearch workload check` found no violation in the histories of these two runs of 046bdb07.
+
+| Workload | Faults | Rows | Resumed pages | Of those, after a node failed |
+| --- | --- | --- | --- | --- |
+| `live.yaml`, seed 311 | its own | 826,568 | 18,840 | 2,772 |
+| `thousand-sources.yaml`, seed 312, for 20 s | one node killed for 3 s, then both for 1 s | 207,750 | 4,016 | 498 |

@@ -2,8 +2,8 @@ package scheduler
 
 import (
 	"context"
-	"flag"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,8 +14,6 @@ import (
 	"github.com/fedsearch/fedsearch/internal/config"
 	"github.com/fedsearch/fedsearch/internal/testutil/knownbug"
 )
-
-var orderCount = flag.Int64("orders", 6, "orders of concurrent requests in TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether")
 
 // loadResult describes the reads of one call of offerLoad.
 type loadResult struct {
@@ -74,8 +72,15 @@ func TestOverloadOfASourceWithoutLimitsQueuesFairlyOnTheNode(t *testing.T) {
 }
 
 func TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether(t *testing.T) {
-	for index := range *orderCount {
-		checkSharedOverloadedSource(t, 1012+index)
+	endModulus := int64(1300)
+	if testing.Short() {
+		endModulus = 1018
+	}
+	for orderModulus := int64(1012); orderModulus < endModulus; orderModulus++ {
+		t.Run(strconv.FormatInt(orderModulus, 10), func(t *testing.T) {
+			t.Parallel()
+			checkSharedOverloadedSource(t, orderModulus)
+		})
 	}
 }
 

@@ -8,4 +8,4 @@
 - **Options that lost:** Steps alone left waits of up to 4 s. A floor of 4 requests failed 490 of 900 reads of a healthy source whose latency varied by 2 s, and eight nodes still waited 5.6 s. A node with a few replies a second cannot tell such a source from a queue.
 - **Cost:** While a source is late, its reads take the hop to the owner.
 - **What remains:** Without `peers`, five nodes had waits of up to 3.4 s, and more nodes do not bound this source. They need `limits` (`TestManyNodesWithoutPeersBoundTheQueueOfAnOverloadedSource`). The hop made [another bug](scattered-latency-is-taken-for-a-queue.md) worse.
-- **Test:** `TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether`, whose flag `-orders 288` runs all orders in three minutes, and `TestLargeFleetBoundsTheQueueOfASourceWithoutLimits`.
+- **Test:** `TestNodesThatShareAnOverloadedSourceBoundItsQueueTogether` and `TestLargeFleetBoundsTheQueueOfASourceWithoutLimits`.

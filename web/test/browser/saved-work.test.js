@@ -12,7 +12,7 @@ const COPIES = ["1", "2"].map((id) => JSON.stringify({ id, message_id: "a@x", su
 writeFileSync(join(directory, "cases.jsonl"), `${COPIES.join("\n")}\n`);
 after(() => rmSync(directory, { recursive: true }));
 
-const { openPage } = setUpSuite({
+const { demo, openPage } = setUpSuite({
   max_round_trip: "10ms",
   sources: [
     { name: "mail", kind: "mail", row_count: 70 },
@@ -185,13 +185,27 @@ for (const trigger of ["a search", "the focus"]) {
 }
 
 test("a tag that the browser's quota refuses is reported, and is stored once there is space", async (context) => {
-  const user = await openPage(context);
+  const { origin } = new URL(demo.url);
+  const user = await openPage(context, `${origin}/readyz`);
   const session = await user.page.context().newCDPSession(user.page);
-  const { origin } = new URL(user.page.url());
-  // Chromium caches the free space at the first write.
-  await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+  // Chromium caches the free space at the first write, and asks again only for a write that exceeds it. So the quota is
+  // small before the page opens its database, and a larger write follows the change.
+  await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 << 20 });
+  await user.page.goto(demo.url);
   await user.submitRequest({ query: "*", sources: ["mail"] });
   await user.rows.first().click();
+  await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+  const errorName = await user.page.evaluate(
+    (byteCount) =>
+      new Promise((resolve) => {
+        const request = indexedDB.open("filler");
+        request.onupgradeneeded = () => request.result.createObjectStore("bytes").put(new Uint8Array(byteCount), 0);
+        request.onsuccess = () => resolve("none");
+        request.onerror = () => resolve(request.error?.name);
+      }),
+    2 << 20,
+  );
+  assert.notEqual(errorName, "none");
   await user.clickButton("hot");
   await user.waitForText("Tags are not saved");
   await session.send("Storage.overrideQuotaForOrigin", { origin });
